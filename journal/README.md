@@ -71,6 +71,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Levels, and one state after an upgrade](levels.md)
 - [Level 3](level-3.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [A date for each revocation and each lift](dates-of-lifts.md)
 
 ## The timeline and playlists
 

@@ -26,6 +26,6 @@
 
 **Cost.** One small note for each blackout, and each channel that ever had stored settings or was taken down. A fleet's restore needs one more option.
 
-**Limits.** Revocations share one date. If another history revoked anybody after the backup, all its revocations are kept. Its lifts are not, and `restore` says so. Rules from 0.3.0 have no date, so they count only in a history that goes on from the backup, or [has the rules of one](second-restore-after-an-upgrade.md).
+**Limits.** Revocations shared one date, and lifts had none, [until level 3](restore-drops-lifts.md). Rules from 0.3.0 have no date, so they count only in a history that goes on from the backup, or [has the rules of one](second-restore-after-an-upgrade.md).
 
 **Tests.** `RulesAtARestore.*`, and "on a fleet, a restore asks for the other origins' rules" in `tests/end_to_end/restore.test.mjs`.

@@ -312,7 +312,8 @@ Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, Stre
       raise_windows(draft, fact.channel, wanted(fact.channel));
     const auto take = [&] {
       IngestResult verdict = take_fact(draft, fact);
-      if (verdict.kind == Kind::kDone) date_rule(draft.edits, fact, wall_time);
+      if (verdict.kind == Kind::kDone)
+        date_rule(draft.committed.tables().rule_dates, draft.edits, fact, wall_time, draft.state.level());
       return verdict;
     };
     decision.verdicts.push_back(obey_once(draft, fact, std::cref(take)));

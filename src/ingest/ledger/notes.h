@@ -65,11 +65,12 @@ struct OrderNote {
 struct RuleDate {
   WallTime given{};
   std::optional<UploadTime> cleared;  // For a take-down from 0.3.0 or earlier, which has no other date.
-  timeline::Position last = 0;        // For a term.
+  timeline::Position last = 0;        // For a term, or the count of a ring's notes.
+  std::vector<timeline::RevocationKey> keys;  // From level 3, those that were then revoked, or lifted.
 
   bool operator==(const RuleDate&) const = default;
 
-  TIDEWAVE_TAGS(RuleDate, (1, given), (2, cleared), (3, last));
+  TIDEWAVE_TAGS(RuleDate, (1, given), (2, cleared), (3, last), (4, keys));
 };
 
 // Every key but a channel's own, an order's and a rule's begins with the channel's name and a slash.

@@ -106,7 +106,7 @@ void say_which_rules_hold(const origin::RestoredJournal& journal) {
           : "are the backup's");
   if (journal.met_other_history) {
     say("An origin had another history. The rules that it was given after {} stay in force too, but repeat "
-        "whatever was lifted or allowed in it.",
+        "whatever was lifted or allowed in it before it had been upgraded to 0.6.0.",
         hls::date_text(journal.backup_date));
   }
 }

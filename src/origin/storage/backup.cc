@@ -134,14 +134,14 @@ std::vector<VotedLog> ends_of_histories(std::vector<VotedLog> logs, const Commit
 
 // The upload clock moves on with a history that is kept whole, as its take-downs also cover what was sent
 // after the backup.
-Result<> keep_later_rules(CommittedLog& log, const VotedLog& voted, std::optional<WallTime> only_after,
+Result<> keep_later_rules(CommittedLog& log, const VotedLog& voted, std::optional<OtherHistory> other,
                           WallTime now, Incarnation author) {
-  const CommittedLog& given_up = for_rules(voted);
+  const CommittedLog& given_up = other && other->counts_lifts ? voted.committed : for_rules(voted);
   const timeline::StreamClock clock = log.state().clock();
-  LaterRules rules = later_rules(log.ledger(), given_up.ledger(), only_after, author + log.position());
-  if (!only_after) inherit_terms(rules.dates, log, voted);
+  LaterRules rules = later_rules(log.ledger(), given_up.ledger(), other, author + log.position());
+  if (!other) inherit_terms(rules.dates, log, voted);
   const ingest::UploadTime time =
-      std::max(log.ledger().upload_time(), (only_after ? log : given_up).ledger().upload_time());
+      std::max(log.ledger().upload_time(), (other ? log : given_up).ledger().upload_time());
   ingest::Decision decision =
       ingest::decide(log.ledger(), rules.facts, clock, now, log.ledger().clocks().moved_on(clock, time));
   for (const ingest::IngestResult& verdict : decision.verdicts) {
@@ -198,15 +198,18 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   notes.rule_dates[ingest::restore_rule(author)] = ingest::RuleDate{.last = renaming.position};
   Result<> written =
       append_record(log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes(notes)}, author);
-  const auto keep = [&](const VotedLog& other, std::optional<WallTime> only_after) {
-    if (written) written = keep_later_rules(log, other, only_after, now, author);
+  const auto keep = [&](const VotedLog& voted, std::optional<OtherHistory> other) {
+    if (written) written = keep_later_rules(log, voted, other, now, author);
   };
   if (sequel != others.end()) {
     keep(*sequel, std::nullopt);
     restored.rules_until = date_of_log(for_rules(*sequel));
     others.erase(sequel);
   }
-  for (const VotedLog& other : others) keep(other, restored.backup_date);
+  for (const VotedLog& other : others) {
+    keep(other, OtherHistory{restored.backup_date});
+    if (votes_for_a_rule(other)) keep(other, OtherHistory{restored.backup_date, /*counts_lifts=*/false});
+  }
   if (!written) return fail(written.error());
   restored.met_other_history = !others.empty();
   restored.bytes = encode_journal(header, log.checkpoint({}));

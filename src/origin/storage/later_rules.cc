@@ -12,6 +12,28 @@ std::optional<ingest::RuleDate> date_of_rule(const ingest::Ledger& ledger, const
   return date == nullptr ? std::nullopt : std::optional(*date);
 }
 
+WallTime when_given(const ingest::Ledger& ledger, const std::string& rule) {
+  return date_of_rule(ledger, rule).value_or(ingest::RuleDate()).given;
+}
+
+timeline::Revoke revocations_in(const ingest::Ledger& ledger) {
+  return ledger.state().restrictions().revocations_left(ledger.state().clock());
+}
+
+bool has_member(const timeline::Membership& membership, const std::string& site, timeline::JoinedEdge edge) {
+  const timeline::JoinedEdge* known = membership.edge(site, edge.name);
+  if (known != nullptr) edge.cell = known->cell;
+  return known != nullptr && *known == edge;
+}
+
+// Changes nothing if it fails.
+bool apply_to(timeline::Membership& membership, const timeline::ChangeMembership& change) {
+  timeline::Membership changed = membership;
+  if (!changed.apply(change)) return false;
+  membership = std::move(changed);
+  return true;
+}
+
 nlohmann::json settings_in(const timeline::StoredSettings& stored, const std::string& channel) {
   const auto found = stored.channels.find(channel);
   auto parsed =
@@ -36,14 +58,15 @@ struct RuleKeeper {
   const ingest::Ledger& restored;
   const ingest::Ledger& given_up;
   std::optional<WallTime> only_after;
+  bool counts_lifts;
   std::uint64_t boot;
   LaterRules kept;
 
   // Whether `given_up` has the last word on a rule. If so, its date is kept.
   bool adopt(const std::string& rule) {
     const auto date = date_of_rule(given_up, rule);
-    const WallTime known = date_of_rule(restored, rule).value_or(ingest::RuleDate()).given;
-    if (only_after && (!date || date->given <= std::max(*only_after, known))) return false;
+    if (only_after && when_given(given_up, rule) <= std::max(*only_after, when_given(restored, rule)))
+      return false;
     kept.dates.rule_dates[rule] = date;
     return true;
   }
@@ -63,26 +86,50 @@ struct RuleKeeper {
   }
 
   void keep_revocations() {
-    if (!adopt(ingest::kRevocationsRule)) return;
-    const auto left_in = [](const timeline::State& state) {
-      return state.restrictions().revocations_left(state.clock());
-    };
-    timeline::Revoke later = left_in(given_up.state());
-    if (!only_after) {
-      const timeline::Revoke earlier = left_in(restored.state());
-      timeline::LiftRevocation lifted;
-      for (const auto& [key, duration] : earlier.durations) {
-        if (!later.durations.contains(key)) lifted.keys.push_back(key);
+    timeline::Revoke revoked = revocations_in(given_up);
+    timeline::LiftRevocation lifted;
+    auto dates = ingest::RevocationDates::in(given_up.notes().tables().rule_dates);
+    if (only_after) {
+      dates = choose_by_key(dates, revoked, lifted);
+    } else {
+      for (const auto& [key, duration] : revocations_in(restored).durations) {
+        if (!revoked.durations.contains(key)) lifted.keys.push_back(key);
       }
-      give("", timeline::Restrict{std::move(lifted)});
     }
-    give("", timeline::Restrict{std::move(later)});
+    if (!lifted.keys.empty()) give("", timeline::Restrict{std::move(lifted)});
+    give("", timeline::Restrict{std::move(revoked)});
+    dates.store(kept.dates);
+  }
+
+  // Leaves in `revoked`, and puts in `lifted`, what is later than the last word of `restored` on its key.
+  // Gives the dates of both histories.
+  ingest::RevocationDates choose_by_key(const ingest::RevocationDates& theirs, timeline::Revoke& revoked,
+                                        timeline::LiftRevocation& lifted) const {
+    auto ours = ingest::RevocationDates::in(restored.notes().tables().rule_dates);
+    std::erase_if(revoked.durations, [&](const auto& one) {
+      return theirs.last_revoked(one.first) <= std::max(*only_after, ours.last_lifted(one.first));
+    });
+    for (const auto& [key, date] : theirs.lifted) {
+      if (!counts_lifts || date <= std::max(*only_after, ours.last_lifted(key))) continue;
+      const bool is_revoked_again = given_up.state().restrictions().is_revoked(key, given_up.state().clock());
+      if (date > ours.last_revoked(key) && (!is_revoked_again || revoked.durations.contains(key)))
+        lifted.keys.push_back(key);
+      ours.lifted[key] = date;
+    }
+    for (const auto& [key, duration] : revoked.durations) {
+      if (theirs.revoked.contains(key))
+        ours.revoked[key] = std::max(ours.revoked[key], theirs.last_revoked(key));
+      else
+        ours.undated = std::max(ours.undated, theirs.undated);
+    }
+    return ours;
   }
 
   void keep_blackouts() {
     const auto& later = given_up.state().restrictions().blackouts;
-    for (const std::string& channel : keys_of_either(restored.state().restrictions().blackouts, later)) {
-      if (!adopt(ingest::blackout_rule(channel))) continue;
+    const auto channels = keys_of_either(restored.state().restrictions().blackouts, later);
+    for (const std::string& channel : with_dated(channels, ingest::kBlackoutRules)) {
+      if ((!counts_lifts && !later.contains(channel)) || !adopt(ingest::blackout_rule(channel))) continue;
       timeline::SetBlackout blackout;
       if (later.contains(channel)) blackout.countries = later.at(channel);
       give(channel, timeline::Restrict{std::move(blackout)});
@@ -157,6 +204,31 @@ struct RuleKeeper {
     }
   }
 
+  // One that is gone leaves again when its lease ends. One that was forgotten could never return, if its
+  // token has expired. Another history's edges replace nobody, and come as far as there is room.
+  void keep_members() {
+    const timeline::Membership& later = *given_up.state().membership();
+    timeline::Membership result = *restored.state().membership();
+    for (const ingest::IngestRequest& fact : kept.facts) {
+      if (const auto* change = std::get_if<timeline::ChangeMembership>(&fact.what)) apply_to(result, *change);
+    }
+    const auto change = [&](const timeline::ChangeMembership& what) {
+      if (apply_to(result, what)) give("", what);
+    };
+    timeline::ExpireLeases left;
+    for (const auto& [site, edges] : result.sites) {
+      for (const timeline::JoinedEdge& edge : *edges) {
+        if (!only_after && !has_member(later, site, edge)) left.keys[edge.name] = edge.key;
+      }
+    }
+    if (!left.keys.empty()) change({std::move(left)});
+    for (const auto& [site, edges] : later.sites) {
+      for (const timeline::JoinedEdge& edge : *edges) {
+        if (result.edge(site, edge.name) == nullptr) change({edge});
+      }
+    }
+  }
+
   // The later rules may need it.
   void keep_level() {
     if (const Level level = given_up.state().level(); level > restored.state().level())
@@ -175,19 +247,35 @@ struct RuleKeeper {
   void keep_take_downs() {
     const auto& later = given_up.notes().tables();
     const auto channels = keys_of_either(restored.notes().tables().channels, later.channels);
-    for (const std::string& channel : with_dated(channels, ingest::kTakeDownRule)) {
-      const std::string rule = ingest::kTakeDownRule + channel;
-      if (!adopt(rule)) continue;
-      const ingest::ChannelNote was = note_or_blank(restored, channel);
-      const ingest::ChannelNote is = note_or_blank(given_up, channel);
-      std::optional<ingest::RuleDate>& date = kept.dates.rule_dates[rule];
-      // 0.3.0 gave no dates.
-      if (!date && is.cleared > was.cleared) date = ingest::RuleDate{.cleared = is.cleared};
-      const bool is_new = date && date != date_of_rule(restored, rule) &&
-                          (!date->cleared || *date->cleared > std::max(was.cleared, restored.upload_time()));
-      if (is_new || (is.taken_down && !was.taken_down)) give(channel, ingest::Order::kTakeDown);
-      if ((is_new || was.taken_down) && !is.taken_down) give(channel, ingest::Order::kAllow);
+    for (const std::string& channel :
+         with_dated(with_dated(channels, ingest::kTakeDownRule), ingest::kAllowRule))
+      keep_take_down(channel);
+  }
+
+  void keep_take_down(const std::string& channel) {
+    const std::string rule = ingest::kTakeDownRule + channel;
+    const std::string allow = ingest::kAllowRule + channel;
+    const ingest::ChannelNote was = note_or_blank(restored, channel);
+    const ingest::ChannelNote is = note_or_blank(given_up, channel);
+    const bool has_later_allow = counts_lifts && adopt(allow);
+    if (!has_later_allow) kept.dates.rule_dates[allow] = date_of_rule(restored, allow);
+    if (!adopt(rule)) {
+      if (has_later_allow && was.taken_down && !is.taken_down &&
+          when_given(given_up, allow) > when_given(restored, rule))
+        give(channel, ingest::Order::kAllow);
+      return;
     }
+    std::optional<ingest::RuleDate>& date = kept.dates.rule_dates[rule];
+    // 0.3.0 gave no dates.
+    if (!date && is.cleared > was.cleared) date = ingest::RuleDate{.cleared = is.cleared};
+    const bool is_new = date && date != date_of_rule(restored, rule) &&
+                        (!date->cleared || *date->cleared > std::max(was.cleared, restored.upload_time()));
+    const bool is_overruled =
+        only_after && !was.taken_down && when_given(restored, allow) > when_given(given_up, rule);
+    const bool takes_down = is_new || (is.taken_down && !was.taken_down);
+    if (takes_down) give(channel, ingest::Order::kTakeDown);
+    if ((takes_down || was.taken_down) && (!is.taken_down || is_overruled))
+      give(channel, ingest::Order::kAllow);
   }
 };
 
@@ -210,13 +298,15 @@ bool changed_no_rule(const ingest::Ledger& before, const ingest::Ledger& after) 
 }
 
 LaterRules later_rules(const ingest::Ledger& restored, const ingest::Ledger& given_up,
-                       std::optional<WallTime> only_after, std::uint64_t boot) {
-  RuleKeeper keeper{restored, given_up, only_after, boot};
+                       std::optional<OtherHistory> other, std::uint64_t boot) {
+  RuleKeeper keeper{restored, given_up, other ? std::optional(other->backup_date) : std::nullopt,
+                    !other || other->counts_lifts, boot};
   keeper.keep_level();
   keeper.keep_revocations();
   keeper.keep_blackouts();
   keeper.keep_settings();
   keeper.keep_invitations();
+  keeper.keep_members();
   keeper.keep_edition();
   keeper.keep_take_downs();
   return std::move(keeper.kept);

@@ -16,11 +16,17 @@ struct LaterRules {
 // `after` must be a copy of `before` to which entries have been applied.
 bool changed_no_rule(const ingest::Ledger& before, const ingest::Ledger& after);
 
-// What gives `restored` the revocations, blackouts, take-downs, stored settings and join tokens of
-// `given_up`. If that descends from the backup, or has the rules of one that does, all its rules hold, and
-// what it lacks is lifted. Otherwise pass the backup's date as `only_after`: then just the rules that were
-// given later hold. `boot` must be random, and new for each call.
+// For a history that neither descends from the backup, nor has the rules of one that does.
+struct OtherHistory {
+  WallTime backup_date;
+  bool counts_lifts = true;  // Not those of a mere vote, which would open what the cluster had kept closed.
+};
+
+// What gives `restored` the revocations, blackouts, take-downs, stored settings, join tokens and members of
+// `given_up`. All its rules hold, and what it lacks is lifted. But of an `other` history, just those hold
+// that are later than the backup, and than what `restored` says of the same thing. `boot` must be random, and
+// new for each call.
 LaterRules later_rules(const ingest::Ledger& restored, const ingest::Ledger& given_up,
-                       std::optional<WallTime> only_after, std::uint64_t boot);
+                       std::optional<OtherHistory> other, std::uint64_t boot);
 
 }  // namespace tidewave::origin

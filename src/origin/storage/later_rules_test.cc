@@ -1,10 +1,13 @@
 // Which rules a restore keeps of the histories that it gives up.
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "base/codec.h"
 #include "ingest/ledger/decide.h"
+#include "ingest/ledger/rule_dates.h"
 #include "origin/storage/backup.h"
 
 namespace tidewave::origin {
@@ -65,6 +68,18 @@ class RulesAtARestore : public testing::Test {
   CommittedLog allowed(const CommittedLog& log) {
     return after(log, Order::kAllow, timeline::Restrict{timeline::LiftRevocation{{kPirate}}}, blackout({}),
                  settings(log, ""));
+  }
+
+  static timeline::Restrict revoke(timeline::RevocationKey key) { return {timeline::Revoke{{{key, 8000h}}}}; }
+  static timeline::Restrict lift(timeline::RevocationKey key) { return {timeline::LiftRevocation{{key}}}; }
+
+  // Of the keys from 1 to 9.
+  static std::string revoked_in(const CommittedLog& log) {
+    std::string keys;
+    for (timeline::RevocationKey key = 1; key < 10; ++key) {
+      if (log.state().restrictions().is_revoked(key, log.state().clock())) keys += std::to_string(key);
+    }
+    return keys;
   }
 
   static timeline::Restrict blackout(std::vector<std::string> countries) {
@@ -344,6 +359,111 @@ TEST_F(RulesAtARestore, OneVoteDoesNotOutvoteAnother) {
   const std::string other = with_vote(sunday, blackout({"PT"}));
   EXPECT_EQ(rules_in(restored(sunday, {read(one), read(other)})), "down PT ");
   EXPECT_EQ(rules_in(restored(one, {after(restored(sunday, {read(other)}))})), "down PT ");
+}
+
+TEST_F(RulesAtARestore, AVoteThatNoJournalContradictsUndoesNoLaterLift) {
+  const CommittedLog monday = denied(begun());
+  for (const ingest::IngestRequest& rule :
+       {fact_of(Order::kTakeDown), fact_of(blackout({"ES"})), fact_of(revoke(7))}) {
+    const std::string cut_off = with_vote(monday, rule);
+    const CommittedLog later = allowed(restored(monday, {}));
+    EXPECT_EQ(rules_in(restored(cut_off, {later})), "");
+    EXPECT_EQ(rules_in(restored(monday, {read(cut_off), later})), "");
+    EXPECT_EQ(rules_in(restored(monday, {read(cut_off), restored(monday, {later})})), "");
+  }
+}
+
+TEST_F(RulesAtARestore, AnotherHistorysLiftsCountFromTheBackupOn) {
+  const CommittedLog monday = denied(begun());
+  const CommittedLog too_early = allowed(monday);
+  const CommittedLog backup = after(monday);
+  const CommittedLog other = allowed(monday);
+  EXPECT_EQ(rules_in(restored(backup, {too_early})), kAllDenied);
+  EXPECT_EQ(rules_in(restored(backup, {other})), "");
+  EXPECT_EQ(rules_in(restored(backup, {other, denied(backup)})), kAllDenied);
+  // The lifts keep their own dates, which are earlier than these denials.
+  const CommittedLog third = denied(begun());
+  EXPECT_EQ(rules_in(restored(backup, {restored(backup, {other}), third})), kAllDenied);
+}
+
+TEST_F(RulesAtARestore, AnotherHistorysMereVoteLiftsNothing) {
+  const CommittedLog monday = denied(begun());
+  const CommittedLog backup = restored(monday, {});
+  const std::string cut_off = with_vote(monday, Order::kAllow, blackout({}), lift(7));
+  EXPECT_EQ(rules_in(restored(backup, {read(cut_off)})), kAllDenied);
+}
+
+TEST_F(RulesAtARestore, TheLatestWordOnEachAccountHolds) {
+  const CommittedLog sunday = after(begun(), revoke(1), revoke(2));
+  const CommittedLog backup = after(sunday, lift(1));
+  const CommittedLog other = after(sunday, revoke(3), revoke(4), lift(2));
+  const CommittedLog sequel = after(backup, revoke(5), lift(4));
+  EXPECT_EQ(revoked_in(restored(backup, {other})), "34");
+  EXPECT_EQ(revoked_in(restored(backup, {other, sequel})), "35");
+}
+
+// Each order gives a subject and a verdict at random, in any of three histories.
+TEST_F(RulesAtARestore, TheLatestWordHoldsHoweverHistoriesAreMerged) {
+  for (unsigned seed = 1; seed <= 40; ++seed) {
+    std::mt19937 random(seed);
+    const CommittedLog sunday = denied(begun());
+    std::vector<CommittedLog> logs{after(sunday), after(sunday), after(begun())};
+    const CommittedLog backup = after(sunday);
+    logs.push_back(backup);
+    CommittedLog wanted = sunday;
+    for (int step = 0; step < 12; ++step) {
+      const timeline::RevocationKey key = 6 + random() % 3;
+      const std::vector<ingest::IngestRequest> orders{fact_of(revoke(key)),      fact_of(lift(key)),
+                                                      fact_of(Order::kTakeDown), fact_of(Order::kAllow),
+                                                      fact_of(blackout({"ES"})), fact_of(blackout({}))};
+      const ingest::IngestRequest& order = orders[random() % orders.size()];
+      CommittedLog& log = logs[random() % logs.size()];
+      log = after(log, order);
+      wanted = after(wanted, order);
+    }
+    const CommittedLog at_once = restored(backup, {logs.begin(), logs.end()});
+    const CommittedLog in_turn = restored(backup, {restored(backup, {logs[0], logs[3]}), logs[1], logs[2]});
+    for (const CommittedLog* log : {&at_once, &in_turn})
+      EXPECT_EQ(rules_in(*log) + revoked_in(*log), rules_in(wanted) + revoked_in(wanted)) << seed;
+  }
+}
+
+TEST_F(RulesAtARestore, ARevocationWhoseDateIsForgottenStays) {
+  const CommittedLog sunday = after(begun(), revoke(1));
+  const CommittedLog backup = after(sunday, lift(1));
+  CommittedLog other = after(sunday, revoke(2));
+  timeline::Revoke many;
+  for (timeline::RevocationKey nth = 1; nth <= ingest::kKeysInANote * 16; ++nth)
+    many.durations[nth << 48] = 1000h;
+  for (std::size_t notes = 0; notes < ingest::kNotesInARing; notes += 16)
+    other = after(std::move(other), timeline::Restrict{many});
+  EXPECT_LE(other.ledger().notes().tables().rule_dates.size(), ingest::kNotesInARing + 2);
+  EXPECT_EQ(revoked_in(restored(backup, {other})), "12");
+}
+
+TEST_F(RulesAtARestore, EdgesThatJoinedAfterTheBackupStayMembers) {
+  const auto joins = [](const std::string& name, const std::string& key = "key") {
+    return timeline::ChangeMembership{timeline::JoinedEdge{name, "token", name, {.port = 80}, key}};
+  };
+  const auto members_in = [](const CommittedLog& log) {
+    std::set<std::string> members;
+    for (const timeline::JoinedEdge& edge : *log.state().membership()->sites.at("pier"))
+      members.insert(edge.name + ' ' + edge.key);
+    return fmt::to_string(fmt::join(members, ", "));
+  };
+  const CommittedLog saturday = begun();
+  const CommittedLog sunday =
+      after(saturday, timeline::ChangeMembership{timeline::Invitation{
+                          .id = "token", .site = "pier", .max_edges = 3, .lease = 1min}});
+  const CommittedLog monday = after(sunday, joins("ann"), joins("bob"), joins("cy"));
+  const CommittedLog tuesday =
+      after(monday, timeline::ChangeMembership{timeline::ExpireLeases{{{"ann", "key"}}}}, joins("bob", "new"),
+            joins("di"));
+  for (const CommittedLog* backup : {&saturday, &sunday, &monday})
+    EXPECT_EQ(members_in(restored(*backup, {tuesday})), "bob new, cy key, di key");
+  // Another history's come as far as there is room, and replace nobody.
+  EXPECT_EQ(members_in(restored(after(sunday, joins("bob"), joins("ed")), {tuesday})),
+            "bob key, cy key, ed key");
 }
 
 TEST_F(RulesAtARestore, RemovalsMakeRoomInFullTables) {
