@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, listed } from "./support/edge.mjs";
 import { Fleet } from "./support/fleet.mjs";
-import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { TIDEWAVE, Workspace, freePorts, until } from "./support/process.mjs";
 import { download } from "./support/viewer.mjs";
 
 /** @param {Cluster} cluster */
@@ -282,6 +282,23 @@ test("on a fleet, a restore asks for the other origins' rules", async (t) => {
   assert.match(await operator.run(restore, 1), /origin-1, origin-2 may have .* --rules-from/);
   assert.deepEqual(await files(), before);
   await operator.run(`${restore} --rules-from ${other.host}/${other.data_dir}`);
+});
+
+test("a restore notices nodes whose control ports refuse it, as a firewall may", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  const { operator } = fleet;
+  await fleet.init();
+  await fleet.start();
+  await Promise.all(["origin-0", "origin-1", "origin-2"].map((name) => fleet.running.get(name)?.stop()));
+  const { host, data_dir } = await fleet.node("origin-0");
+  await operator.run(`cp -r ${host}/${data_dir} backup`);
+  const file = operator.path(`${host}/cluster.toml`);
+  const closed = `control_port = ${await freePorts()}`;
+  await writeFile(file, (await readFile(file, "utf8")).replaceAll(/^control_port = \d+/gm, closed));
+  const restore = `tidewave restore backup --undo-rules --config ${file}`;
+  assert.match(await operator.run(restore, 1), /still running: shield-0, shield-1, /);
+  await Promise.all([...fleet.running.values()].map((child) => child.stop()));
+  await operator.run(restore);
 });
 
 test("a restore also checks an upload that no playlist lists yet", async (t) => {

@@ -56,6 +56,15 @@ NodeList without_strangers(const config::Cluster& cluster, const std::vector<con
     if (!reports[i] && reports[i].error().message == kNoAnswer) hung.push_back(&edges[i]);
   }
   hung = listening_among(hung);
+  // A firewall may reject the control port. Any web server has a viewers' port, so that proves nothing.
+  std::vector<config::NodeConfig> by_own_ports = edges;
+  NodeList refusing;
+  for (std::size_t i = 0; i < edges.size(); ++i) {
+    by_own_ports[i].port = edges[i].admin_port;
+    if (!reports[i] && is_stopped(reports[i].error())) refusing.push_back(&by_own_ports[i]);
+  }
+  for (const config::NodeConfig* edge : listening_among(refusing))
+    hung.push_back(&edges[edge - by_own_ports.data()]);
   std::erase_if(asked, [&](const config::NodeConfig* edge) { return !reports[edge - edges.data()]; });
   return asked;
 }
@@ -85,11 +94,13 @@ std::string still_running(const config::Cluster& cluster, std::vector<std::files
   NodeList silent;
   std::erase_if(nodes, [&](const config::NodeConfig* node) {
     const auto& reply = replies[node - plain.nodes.data()];
-    if (!reply && (may_be_off || node->joined_cell) && is_out_of_reach(reply.error())) {
+    // A firewall may drop or reject the control port alone.
+    if (!reply && (is_stopped(reply.error()) ||
+                   ((may_be_off || node->joined_cell) && is_out_of_reach(reply.error())))) {
       if (!former.contains(node->name)) silent.push_back(node);
       return true;
     }
-    if (!reply) return is_stopped(reply.error());
+    if (!reply) return false;
     const auto report = decode_report(*reply);
     return report && report->cluster_id != cluster.id;
   });
