@@ -452,6 +452,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [`restart` after an edit of an origin's port stopped the stream for good](restart-after-a-new-port.md)
 - [A restart on the same input was not seen after an upgrade](restart-after-upgrade.md)
 - [A named run that began again at its last number lost a segment and its discontinuity](restart-at-the-last-number.md)
+- [`restart` waited in vain while one origin was left on 0.4.0](restart-beside-an-old-origin.md)
 - [`restart` cut all three copies of one long segment](restart-cuts-all-copies.md)
 - [`restart` gave up on an origin that was still reading its folder](restart-gives-up-on-a-large-folder.md)
 - [An origin restarted into a `data_dir` that it could not use](restart-into-a-bad-folder.md)
@@ -459,10 +460,13 @@ Every developer, tester and reviewer that an entry names is a model.
 - [One client that keeps starting again takes the places of many](restart-loop-takes-places.md)
 - [`restart` stopped a joined edge that could not start again](restart-strands-joined-edge.md)
 - [Restart cases that an earlier release got right had been deleted or bent](restart-tests-deleted.md)
+- [A restart with fewer `loops` reset the connections that waited](restart-with-fewer-loops.md)
 - [A restarted main was taken for dead before its first video was due](restarted-main-taken-for-dead.md)
 - [An origin that had just restarted let a dead process's files into the next run](restarted-origin-misdates.md)
 - [Processes that shared one run number were mixed up](restarts-under-one-run.md)
 - [`restore` overlooked a paused joined edge](restore-beside-a-paused-edge.md)
+- [`restore` ran beside nodes whose control ports a firewall rejected](restore-behind-a-firewall.md)
+- [A restore undid lifts, and forgot members](restore-drops-lifts.md)
 - [A restore dropped the backup's stored settings](restore-drops-the-backups-settings.md)
 - [Two more ways for a restore to undo a setting](restore-forgets-a-repeat.md)
 - [A restore could not tell when a rule was given](restore-has-no-dates-for-rules.md)

@@ -13,9 +13,18 @@ Channels that have ended or stalled are not waited for. After 90 s the command w
 **Options.** A rest of one target duration needs a new figure, which the origins lack during the upgrade. At first the wait came on top of the 2 s rest. That took 15.1 s for three origins with 2 s segments,
 and pushed the third past the end of the small `change-upgrade` scenario. Now the two overlap.
 
-**Limits.** The wait follows the encoder on air and its foremost rendition. A standby with much longer segments, or a broadcast that has listed nothing yet, can still lose one.
-
 **Test.** `Waiting.ARestartedOriginListsTwoSegmentsOfEachLiveChannelFirst`, and `Waiting.NotForAChannelThatHasEnded…` for idle channels. The tester's case lost nothing in 5 of 5 runs with 6 s segments,
 and in 5 of 5 with 8 s segments and every node on 5c03064.
 
 **Cost.** `restart origin` took 4.7 s. It now takes 11 s with 2 s segments, and up to six segments in general. It took 20 s beside a channel of 6 s segments that had just fallen silent, and still 4.7 s once that counted as stalled.
+
+## A standby, and a first segment
+
+That wait follows the encoder on air. A standby with much longer segments, or a broadcast that had listed nothing yet, could still lose one. This was found by reading.
+
+**Fix.** Each origin reports the age of the oldest upload that is still arriving. `restart` also waits until none is older than the restarted origin's return.
+Waiting for each source's longest segment was the first plan, but nobody knows the length of a first one. Origins of 0.5.0 do not report the age, so the first wait stays.
+
+**Tests.** `Waiting.ARestartedOriginIsNotBackWhileAnotherHasAnUploadFromBefore` and `ServerTest.KnowsSinceWhenItsOldestUploadHasBeenArriving`.
+
+**Cost.** An encoder that hangs in mid-upload holds `restart` up until the origins close that upload, after 60 s.

@@ -106,6 +106,10 @@ class OriginService final : public Service, public Node {
   NodeStatus status() const override {
     NodeStatus status = origin_->status();
     ports_monitor_.add_problems(status);
+    const Instant now = host_.loop().now();
+    Instant oldest = now;
+    for (const auto& server : servers_) oldest = std::min(oldest, server->oldest_upload().value_or(now));
+    status.figures["oldest_upload_seconds"] = to_seconds(now - oldest);
     return status;
   }
 

@@ -45,6 +45,7 @@ class Connection final : private Protocol::Carrier {
   bool balancer_ended_tls() const override { return balancer_ended_tls_; }
   bool handshaking() const { return !protocol_; }
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
+  std::optional<Instant> upload_began() const { return protocol_ ? protocol_->upload_began() : std::nullopt; }
   bool handshake_begun() const { return handshake_begun_; }
   // Its handshake has cost nothing so far.
   bool is_ungreeted() const { return handshaking() && !handshake_begun_ && !is_offloaded(); }

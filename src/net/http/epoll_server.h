@@ -23,6 +23,7 @@ class EpollServer final : public Server, private Connection::Owner {
   std::uint16_t port() const override { return service_.options.address.port; }
   const ServerStats& stats() const override { return service_.stats; }
   std::size_t count_ready() const override { return ready_.size() + demanding_.size(); }
+  std::optional<Instant> oldest_upload() const override;
   bool is_worth_awaiting() const override;
   void stop_listening() override;
   void close_port(Unanswered unanswered) override;
@@ -80,6 +81,8 @@ class EpollServer final : public Server, private Connection::Owner {
   // Accepting, within the descriptors that the process has: server_accepting.cc.
   void await_request(Connection& connection);
   void stop_awaiting(Connection& connection);
+  Socket accept_next(IpAddress& peer);
+  std::size_t count_queued() const;
   bool accept_some(Instant end);
   template <class Connections>
   bool close_oldest(Connections&& unproven, Duration time);
@@ -103,6 +106,8 @@ class EpollServer final : public Server, private Connection::Owner {
   MemoryAccount memory_;
   std::shared_ptr<void> port_membership_;
   Socket listener_;
+  std::shared_ptr<const std::vector<Socket>> surplus_;  // See kept_listeners.h.
+  std::vector<const Socket*> listeners_;                // Both of those, by whose turn it is.
   ListenQueue listen_queue_;
   std::optional<std::size_t> short_queue_;  // The length that the kernel was last given.
   std::vector<std::unique_ptr<Connection>> connections_;

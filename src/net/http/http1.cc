@@ -65,6 +65,8 @@ class Http1 final : public Protocol {
     is_streaming() ? end_stream() : stream_.reset();
   }
 
+  std::optional<Instant> upload_began() const override { return upload_ ? upload_->began : std::nullopt; }
+
   Phase phase() const override {
     if (upload_) return Phase::kBody;
     if (exchange_) return Phase::kAnswer;
@@ -105,6 +107,7 @@ class Http1 final : public Protocol {
       return wants_more();
     }
 
+    std::optional<Instant> began;  // Unless it was refused.
     std::string head;
     RequestParser parser;
     std::unique_ptr<http::BodyWatcher> watcher;
@@ -185,6 +188,7 @@ class Http1 final : public Protocol {
         return;
       }
       uploads_ = true;
+      upload_->began = service().clock.now();
       if (parser.chunked()) upload_->watcher = service().handler.watch_body(request);
       if (parser.expects_continue()) output().push(Bytes(nullptr, "HTTP/1.1 100 Continue\r\n\r\n"));
       return;

@@ -94,6 +94,8 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     if (attached()) carrier_->retry_output();
   }
 
+  // As Server::oldest_upload().
+  virtual std::optional<Instant> upload_began() const { return std::nullopt; }
   bool is_urgent() const { return is_urgent_; }
   SendQueue& output() { return output_; }
   // Whether a request or a body has moved on since the last call. Mere traffic does not count.

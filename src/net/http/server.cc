@@ -38,6 +38,14 @@ void EpollServer::close_port(Unanswered unanswered) {
   for (const auto& connection : connections_) connection->wind_down(unanswered);
 }
 
+std::optional<Instant> EpollServer::oldest_upload() const {
+  std::optional<Instant> oldest;
+  for (const auto& connection : connections_) {
+    if (const auto began = connection->upload_began()) oldest = std::min(*began, oldest.value_or(*began));
+  }
+  return oldest;
+}
+
 bool EpollServer::is_worth_awaiting() const {
   return !std::ranges::all_of(connections_, &Connection::has_stopped_reading);
 }
@@ -45,13 +53,22 @@ bool EpollServer::is_worth_awaiting() const {
 Result<> EpollServer::reopen_port() {
   if (listener_.is_open()) return {};
   const Address& address = service_.options.address;
+  auto surplus = surplus_listeners(address, service_.options.loops);
   Result<Socket> socket = service_.options.share_port ? listen_on_shared_port(address, port_membership_)
                                                       : open_listener(address, false);
   if (!socket) return fail(socket.error());
-  if (!watch(EPOLL_CTL_ADD, *socket, nullptr)) return fail("the kernel has no room to watch another socket");
   listener_ = std::move(*socket);
-  if (service_.options.filter) listener_.attach_filter(*service_.options.filter);
-  listener_.limit_unsent(service_.options.limits.unsent_in_kernel);
+  surplus_ = std::move(surplus);
+  listeners_ = {&listener_};
+  for (const Socket& one : *surplus_) listeners_.push_back(&one);
+  for (const Socket* one : listeners_) {
+    if (!watch(EPOLL_CTL_ADD, *one, nullptr)) {
+      stop_listening();
+      return fail("the kernel has no room to watch another socket");
+    }
+    if (service_.options.filter) one->attach_filter(*service_.options.filter);
+    one->limit_unsent(service_.options.limits.unsent_in_kernel);
+  }
   short_queue_.reset();
   service_.options.address.port = listener_.local_port();
   return {};
@@ -60,7 +77,8 @@ Result<> EpollServer::reopen_port() {
 // Other nodes have somewhere else to go, and a refusal sends them there soonest.
 void EpollServer::give_up_listener() {
   if (!listener_.is_open()) return;
-  watch(EPOLL_CTL_DEL, listener_, nullptr);
+  for (const Socket* one : std::exchange(listeners_, {})) watch(EPOLL_CTL_DEL, *one, nullptr);
+  surplus_.reset();
   Socket listener = std::move(listener_);
   if (service_.options.is_public) release_listener(service_.options.address, std::move(listener));
 }

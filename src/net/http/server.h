@@ -60,6 +60,7 @@ struct ServerOptions {
   Address address;  // Port 0 takes a free one.
   // Lets the servers of several loops listen on the same port. The kernel spreads connections over them.
   bool share_port = false;
+  std::size_t loops = 1;  // How many listen on it.
   // Accepts connections even when the other servers have used up their descriptors. For an admin port.
   // It holds only a few, and closes the oldest that has asked nothing to make room.
   bool use_reserve = false;
@@ -122,6 +123,8 @@ class Server {
   virtual const ServerStats& stats() const = 0;
   // Counts the connections that wait for their turn.
   virtual std::size_t count_ready() const = 0;
+  // When the oldest HTTP/1.1 request began whose body the handler has let in, and is still arriving.
+  virtual std::optional<Instant> oldest_upload() const = 0;
   // Whether a stopping process should wait for any connection: not for one whose client has stopped reading.
   virtual bool is_worth_awaiting() const = 0;
 

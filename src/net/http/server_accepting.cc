@@ -44,6 +44,22 @@ void EpollServer::stop_awaiting(Connection& connection) {
   if (service_.options.use_reserve) crowding_.remove(connection);
 }
 
+// As Socket::accept().
+Socket EpollServer::accept_next(IpAddress& peer) {
+  errno = EAGAIN;
+  for (std::size_t tried = 0; tried < listeners_.size() && errno == EAGAIN; ++tried) {
+    std::ranges::rotate(listeners_, listeners_.begin() + 1);
+    if (Socket socket = listeners_.front()->accept(peer); socket.is_open()) return socket;
+  }
+  return Socket();
+}
+
+std::size_t EpollServer::count_queued() const {
+  std::size_t queued = 0;
+  for (const Socket* one : listeners_) queued += one->queued();
+  return queued;
+}
+
 // Says whether to go on at once. With no descriptor to spare, a later round or sweep tries again.
 bool EpollServer::accept_some(Instant end) {
   const double allowed = connections_allowed();
@@ -58,7 +74,7 @@ bool EpollServer::accept_some(Instant end) {
     if (!service_.options.use_reserve && !limit_unauthenticated(allowed)) return false;
     if (use >= 1) return false;
     IpAddress peer;
-    Socket socket = listener_.accept(peer);
+    Socket socket = accept_next(peer);
     if (socket.is_open()) {
       const auto& admits = service_.options.admits;
       if (!admits || admits(socket.descriptor())) add(std::move(socket), peer);
@@ -68,7 +84,7 @@ bool EpollServer::accept_some(Instant end) {
       return false;
     }
   } while (++accepted < kAcceptsPerRound && loop_.now() < end);
-  listen_queue_.note(accepted, listener_.queued(), loop_.now());
+  listen_queue_.note(accepted, count_queued(), loop_.now());
   size_listen_queue();
   return true;
 }
@@ -90,7 +106,7 @@ bool EpollServer::close_oldest(Connections&& unproven, Duration time) {
 
 // Says whether there is now room for a client that waits.
 bool EpollServer::make_room_in_reserve() {
-  may_accept_ = listener_.queued() > 0;
+  may_accept_ = count_queued() > 0;
   if (!may_accept_) return false;
   if (close_oldest(crowding_.of_largest(), 0s)) return true;
   const auto idle = std::ranges::find_if(connections_, [](const auto& connection) {
@@ -114,7 +130,9 @@ void EpollServer::size_listen_queue() {
   const ServerOptions& options = service_.options;
   if (!options.is_public || options.screens_uploads || !listener_.is_open()) return;
   const std::optional<std::size_t> length = listen_queue_.short_length(loop_.now());
-  if (std::exchange(short_queue_, length) != length) listener_.limit_queue(length);
+  if (std::exchange(short_queue_, length) == length) return;
+  for (const Socket* one : listeners_)
+    one->limit_queue(length ? std::optional((*length + listeners_.size() - 1) / listeners_.size()) : length);
 }
 
 double connections_allowed() {

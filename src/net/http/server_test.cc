@@ -345,6 +345,25 @@ TEST_F(ServerTest, AStopWaitsForAHeldRequestButNotForAClientThatHasStoppedReadin
   EXPECT_EQ(server->stats().connections, 1);
 }
 
+TEST_F(ServerTest, KnowsSinceWhenItsOldestUploadHasBeenArriving) {
+  start();
+  const std::string head = "PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
+  RawClient first(loop, server->port());
+  RawClient second(loop, server->port());
+  EXPECT_FALSE(server->oldest_upload());
+  first.send(head);
+  ASSERT_TRUE(eventually([&] { return server->oldest_upload().has_value(); }));
+  const std::optional<Instant> began = server->oldest_upload();
+  idle_for(5ms);
+  second.send(head);
+  idle_for(5ms);
+  EXPECT_EQ(server->oldest_upload(), began);
+  EXPECT_EQ(first.ask("0\r\n\r\n").status, 200);
+  EXPECT_TRUE(eventually([&] { return server->oldest_upload() > began; }));
+  EXPECT_EQ(second.ask("0\r\n\r\n").status, 200);
+  EXPECT_FALSE(server->oldest_upload());
+}
+
 TEST_F(ServerTest, SharesAPortOnlyWhenAskedTo) {
   start();
   options.address.port = server->port();

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <mutex>
 #include <string>
 
@@ -27,6 +28,7 @@ struct KeptListeners {
   std::mutex mutex;
   bool is_keeping = false;
   std::vector<One> all;
+  std::map<std::pair<std::string, std::uint16_t>, std::weak_ptr<const std::vector<Socket>>> surplus;
 };
 
 KeptListeners& kept_listeners() {
@@ -97,6 +99,25 @@ Result<Socket> open_listener(const Address& address, bool share_port) {
   // The port has moved to another address.
   std::erase_if(kept.all, [&](const auto& one) { return one.address.port == address.port; });
   return Socket::listen(address, share_port);
+}
+
+std::shared_ptr<const std::vector<Socket>> surplus_listeners(const Address& address, std::size_t loops) {
+  KeptListeners& kept = kept_listeners();
+  const std::lock_guard lock(kept.mutex);
+  auto& known = kept.surplus[{address.host, address.port}];
+  if (auto shared = known.lock()) return shared;
+  const auto release = [address](std::vector<Socket>* sockets) {
+    const std::unique_ptr<std::vector<Socket>> owned(sockets);
+    for (Socket& socket : *owned) release_listener(address, std::move(socket));
+  };
+  const std::shared_ptr<std::vector<Socket>> surplus(new std::vector<Socket>, release);
+  std::size_t seen = 0;
+  for (KeptListeners::One& one : kept.all) {
+    if (one.address == address && ++seen > loops) surplus->push_back(std::move(one.socket));
+  }
+  std::erase_if(kept.all, [](const auto& one) { return !one.socket.is_open(); });
+  known = surplus;
+  return surplus;
 }
 
 void close_kept_listeners() {

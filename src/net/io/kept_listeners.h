@@ -2,6 +2,7 @@
 // the kernel's queue, and none is refused. Safe on any thread. See journal/levels.md.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "net/io/socket.h"
@@ -20,6 +21,10 @@ void inherit_listeners();
 bool has_kept_listener(std::uint16_t port);
 // A kept one for this address, or else as Socket::listen().
 Result<Socket> open_listener(const Address& address, bool share_port);
+// Closing a listener resets the clients that wait in it. So if more were kept for the address than `loops`
+// will open, those loops serve the rest together. Each calls this before open_listener(), and all get the
+// same sockets, which are released with the last pointer.
+std::shared_ptr<const std::vector<Socket>> surplus_listeners(const Address& address, std::size_t loops);
 // Closes those that are left, and keeps no more.
 void close_kept_listeners();
 

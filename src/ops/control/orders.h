@@ -110,6 +110,7 @@ class Orders {
   // Until `judge` accepts their reports.
   Result<> keep_asking(const NodeList& nodes, Duration limit, const std::function<Result<>(Reports)>& judge);
   void await_whole_segments(const config::NodeConfig& origin);
+  void await_uploads_begun_before(std::chrono::steady_clock::time_point back);
   // Fails if any of them says that it would refuse its files.
   Result<> can_reload(const NodeList& nodes);
   Result<> reload_answering(const NodeList& nodes, const std::function<void()>& before_edges = {});

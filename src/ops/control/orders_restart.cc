@@ -73,6 +73,18 @@ void Orders::await_whole_segments(const NodeConfig& origin) {
   if (!listed) warn("Waiting no longer. {}.", listed.error().message);
 }
 
+// A standby's segments, and a broadcast's first, are not listed, and may be longer. But the other origins see
+// them arriving.
+void Orders::await_uploads_begun_before(std::chrono::steady_clock::time_point back) {
+  const auto has_none = [&](const Result<NodeReport>& report) -> Result<> {
+    const double age = report ? figure(report->status.figures, "oldest_upload_seconds") : 0;
+    if (std::chrono::duration<double>(age) <= std::chrono::steady_clock::now() - back) return {};
+    return fail("is still getting an upload that began {:.0f} s ago", age);
+  };
+  if (const Result<> ended = await(cluster_.with_role(Role::kOrigin), kRecoveryLimit, has_none); !ended)
+    warn("Waiting no longer. {}.", ended.error().message);
+}
+
 Result<> Orders::restart_together(const NodeList& nodes, const NodeList& callers) {
   if (auto able = can_restart(nodes); !able) return able;
   say("Restarting {}.", names_of(nodes));
@@ -89,14 +101,18 @@ Result<> Orders::restart_together(const NodeList& nodes, const NodeList& callers
     return is_new(report).and_then([&] { return is_draining(*report) ? Result<>() : is_healthy(report); });
   };
   return await(nodes, kRecoveryLimit, is_back).map([&] {
-    rested_at_ = std::chrono::steady_clock::now() + kRestBetweenRestarts;
+    const auto back = std::chrono::steady_clock::now();
+    rested_at_ = back + kRestBetweenRestarts;
     if (!only(nodes, Role::kShield).empty()) {
       // A shield cannot pass on a file that was not exported.
       if (auto supplied = supply_joined_edges(cluster_.with_role(Role::kOrigin)); !supplied)
         warn("Joined edges may keep an older cluster.toml until `tidewave reload`: {}.",
              supplied.error().message);
     }
-    for (const NodeConfig* origin : only(nodes, Role::kOrigin)) await_whole_segments(*origin);
+    for (const NodeConfig* origin : only(nodes, Role::kOrigin)) {
+      await_whole_segments(*origin);
+      await_uploads_begun_before(back);
+    }
   });
 }
 
@@ -179,6 +195,13 @@ Result<> Orders::restart_in_turn(const NodeList& nodes) {
         "nothing was restarted, as version {} cannot run beside that of {}: stop every node, and then start "
         "them all",
         kVersion, names_of(unlike));
+  }
+  // The other origins cannot start without it, so no other node would get ready.
+  if (const NodeList odd = only(unlike, Role::kOrigin); !odd.empty() && roll.answering != odd) {
+    return fail(
+        "nothing was restarted, as version {0} cannot run beside that of {1}: install it there, and run "
+        "`tidewave restart {1}` first",
+        kVersion, names_of(odd));
   }
   if (auto called = config::check_listen_addresses(cluster_, roll.answering); !called)
     return fail("nothing was restarted. {}", called.error().message);

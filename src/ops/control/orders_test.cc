@@ -94,6 +94,27 @@ TEST_F(Waiting, NotForAChannelThatHasEndedStalledOrNotBegunNorForTheNumbersOfAnE
   EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-0"))), "no error");
 }
 
+TEST_F(Waiting, ARestartedOriginIsNotBackWhileAnotherHasAnUploadFromBefore) {
+  int asked = 0;
+  Orders orders = with([&](NodeReport& report) {
+    if (report.name != "origin-2") return;
+    asked += static_cast<int>(ordered_.size());
+    report.status.figures["oldest_upload_seconds"] = asked < 4 ? 1000 : 0;
+  });
+  EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-0"))), "no error");
+  EXPECT_EQ(asked, 4);
+}
+
+TEST_F(Waiting, AnOriginThatSharesNoLevelMustBeRestartedBeforeAnyOtherNode) {
+  Orders orders = with([&](NodeReport& report) {
+    if (report.name == "origin-2" && ordered_.empty()) report.newest_level = 0;
+  });
+  ASSERT_THAT(error_of(orders.restart_in_turn(named("shield-0"))),
+              HasSubstr("`tidewave restart origin-2` first"));
+  EXPECT_THAT(ordered_, testing::IsEmpty());
+  EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-2"))), "no error");
+}
+
 TEST_F(Waiting, NothingIsRestartedOnAProgramThatDoesNotSpeakTheLevel) {
   for (const Level level : {Level{0}, kLevel + 1}) {
     Orders orders = with([&](NodeReport& report) { report.level = report.newest_level = level; });
