@@ -645,6 +645,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Loss on viewers' own links closed an idle edge](viewers-own-loss.md)
 - [Viewers who could not be moved waited 3 s for a ceiling](viewers-who-cannot-be-moved.md)
 - [After a retry, playlists heard that a listed segment was awaited](waiting-after-a-retry.md)
+- [Joined edges that waited for `apply` were evicted for good](waiting-edges-are-evicted.md)
 - [An edit that waited for a restart made commands stop the stream](waiting-edit-breaks-commands.md)
 - [Viewers waited for seconds beside greedy downloads](waits-beside-downloads.md)
 - [Waits that held up no encoder put off takeovers by 30 s](waits-that-put-off-takeovers.md)

@@ -601,6 +601,50 @@ TEST_F(Joining, AMemberCanRestartAtAnotherAddressAfterItsTokenHasExpired) {
   EXPECT_EQ(join_with_key("10.0.0.4", early), "welcome");
 }
 
+TEST_F(Joining, AMemberThatAsksToStartKeepsItsLeaseWhileItIsToldToWait) {
+  invite("brief", 100, 5s);
+  Newcomer& waiting = running_edge("10.0.0.1", "brief");
+  running_edge("10.0.0.2", "brief").host.cut_power();
+  Newcomer& restarted = machine("10.0.0.3", "brief");
+  restarted.request.host = restarted.secret = "10.0.0.1";
+  waiting.host.kill();
+  for (RunningShield& one : shields) one.reload("the file", 1, 3);
+  ask(restarted, 2min);
+  trio.world.run_for(5 * kLease);
+  EXPECT_FALSE(restarted.answer);
+  EXPECT_THAT(members(), ElementsAre("10.0.0.1"));
+  order({timeline::ReplaceFiles{"brief", Bytes("new keys"), 3}});
+  EXPECT_EQ(outcome_of(restarted), "welcome");
+  trio.world.run_for(kLease + 4s);
+  EXPECT_THAT(members(), IsEmpty());
+}
+
+TEST_F(Joining, CopiesOfAMembersFolderAddOneEdgeAtMostOnceItsTokenHasExpired) {
+  invite("brief", 100, 5s);
+  running_edge("10.0.0.1", "brief");
+  trio.world.run_for(kLease);
+  for (int nth = 1; nth <= 20; ++nth) {
+    Newcomer& copy = machine(fmt::format("10.1.0.{}", nth), "brief");
+    copy.secret = "10.0.0.1";
+    ask(copy);
+  }
+  trio.world.run_for(kLease / 2);
+  EXPECT_EQ(members().size(), 2);
+}
+
+TEST_F(Joining, AMemberThatMovesTwiceWithinALeaseWaitsAndGetsIn) {
+  invite("brief", 100, 5s);
+  Newcomer& first = running_edge("10.0.0.1", "brief");
+  trio.world.run_for(kLease);
+  first.host.kill();
+  for (const std::string address : {"10.0.0.2", "10.0.0.3"}) {
+    Newcomer& moved = machine(address, "brief");
+    moved.secret = first.secret;
+    EXPECT_EQ(join(moved), "welcome");
+  }
+  EXPECT_THAT(members(), ElementsAre("10.0.0.2", "10.0.0.3"));
+}
+
 TEST_F(Joining, OneOriginsWrongClockNeitherStopsAJoinNorDestroysAToken) {
   invite("second");
   for (std::size_t at = 0; at < origin::kOrigins; ++at) {

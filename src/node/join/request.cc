@@ -24,13 +24,19 @@ bool has_right_ports(const timeline::EdgePorts& ports, bool https, bool mutual_t
 }
 
 // A member that restarts at another address, as a pod does, has another name and the same key.
-bool is_a_members_key(const timeline::Membership& membership, const timeline::Invitation& invitation,
-                      const std::string& key) {
+// Until the old name has left it has two. More would let copies of its folder stand in for the token.
+constexpr std::size_t kMostNamesOfAKey = 2;
+
+// The oldest first.
+std::vector<std::string> names_of_key(const timeline::Membership& membership,
+                                      const timeline::Invitation& invitation, const std::string& key) {
+  std::vector<std::string> names;
   const auto site = membership.sites.find(invitation.site);
-  return site != membership.sites.end() &&
-         std::ranges::any_of(*site->second, [&](const timeline::JoinedEdge& member) {
-           return member.key == key && member.invitation == invitation.id;
-         });
+  if (site == membership.sites.end()) return names;
+  for (const timeline::JoinedEdge& member : *site->second) {
+    if (member.key == key && member.invitation == invitation.id) names.push_back(member.name);
+  }
+  return names;
 }
 
 template <class... Args>
@@ -72,9 +78,10 @@ tl::expected<Approval, http::Response> review(const SignedJoin& join, const time
                             request->max_viewers};
   const timeline::JoinedEdge* known = membership.edge(invitation->site, edge.name);
   if (known != nullptr) edge.cell = known->cell;
-  if (known != nullptr && *known == edge) return Approval{{*invitation, edge}, true};
+  if (known != nullptr && *known == edge) return Approval{{*invitation, edge}, true, edge.name};
 
-  if (now > invitation->expires && !is_a_members_key(membership, *invitation, edge.key))
+  const std::vector<std::string> names = names_of_key(membership, *invitation, edge.key);
+  if (now > invitation->expires && names.empty())
     return refuse_join(403, "the token has expired; `tidewave invite` makes another");
   const NetworkSet networks = parse_networks(invitation->networks).value_or(NetworkSet());
   for (const IpAddress& address : {*source, *host}) {
@@ -93,7 +100,11 @@ tl::expected<Approval, http::Response> review(const SignedJoin& join, const time
   // So that what cannot succeed costs the log nothing.
   if (const auto admitted = timeline::Membership(membership).apply({edge}); !admitted)
     return refuse_join(409, "{}", admitted.error().message);
-  return Approval{{*invitation, edge}, false};
+  if (std::ranges::count(names, edge.name) > 0) return Approval{{*invitation, edge}, false, edge.name};
+  Approval approval{{*invitation, edge}, false, names.empty() ? "" : names.back()};
+  if (now > invitation->expires)
+    approval.names_left = kMostNamesOfAKey - std::min(kMostNamesOfAKey, names.size());
+  return approval;
 }
 
 }  // namespace tidewave::node

@@ -52,6 +52,10 @@ SignedJoin sign_join(const JoinRequest& request, std::string_view token_secret, 
 struct Approval {
   Welcome welcome;
   bool is_member = false;  // Otherwise the origins have yet to commit it.
+  // The name under which its key is a member already, if any. The newest, if it has moved.
+  std::string present_name;
+  // If it is to get one more name after its token has expired: how many more its key may have.
+  std::optional<std::size_t> names_left;
 };
 
 // A refusal is a reply whose text names the cause.

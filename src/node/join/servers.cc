@@ -1,10 +1,13 @@
 #include "node/join/servers.h"
 
+#include <fmt/ranges.h>
+
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "config/editions.h"
 #include "node/join/enrolment.h"
+#include "origin/publish/lease_keeper.h"
 
 namespace tidewave::node {
 namespace {
@@ -14,6 +17,11 @@ constexpr Duration kOfferPeriod = 250ms;
 constexpr Duration kOfferTimeout = 3s;
 // Each offer costs an origin the parsing of two files.
 constexpr Duration kOfferPeriodIfRefused = 5s;
+// Several fit in the shortest lease.
+constexpr Duration kWaitingReportPeriod = 1s;
+constexpr std::size_t kMostReportsUnderWay = 3 * ingest::kOrigins;
+constexpr const char* kTooManyNames =
+    "the token has expired, and this --dir is a member at two other addresses until one's lease expires";
 
 }  // namespace
 
@@ -61,6 +69,23 @@ Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const S
   return {};
 }
 
+void ShieldJoins::note_waiting(const std::string& member) {
+  if (member.empty()) return;
+  if (waiting_.empty()) next_report_ = loop_.after(kWaitingReportPeriod, [this] { report_waiting(); });
+  waiting_.insert(member);
+}
+
+void ShieldJoins::report_waiting() {
+  const Bytes names(fmt::to_string(fmt::join(waiting_, "\n")));
+  waiting_.clear();
+  for (const config::NodeConfig* one : cluster_.with_role(Role::kOrigin)) {
+    if (reports_.size() == kMostReportsUnderWay) reports_.pop_front();
+    reports_.push_back(transport_.send(
+        one->address(), {.method = http::Method::kPost, .target = origin::kWaitingEdgesPath, .body = names},
+        [](const Result<http::Response>& /*reply*/) {}));
+  }
+}
+
 std::optional<http::Response> ShieldJoins::screen(const http::Request& head) {
   if (head.path() == kEnrolPath) return answer_enrolment(head, cluster_, *shield_.state().membership());
   return head.path() == kJoinPath ? std::nullopt : others_.screen(head);
@@ -82,8 +107,12 @@ void ShieldJoins::handle(const http::Request& request, http::Responder responder
     return responder.send(http::text_response(503, ready.error().message));
   auto approval = review(*join, *shield_.state().membership(), cluster_, loop_.wall_time());
   if (!approval) return responder.send(approval.error());
-  if (const auto able = can_supply(approval->welcome.invitation, *join); !able)
+  const Result<> able = approval->names_left == 0U ? fail(Error{kTooManyNames})
+                                                   : can_supply(approval->welcome.invitation, *join);
+  if (!able) {
+    note_waiting(approval->present_name);
     return responder.send(http::text_response(503, able.error().message));
+  }
   if (approval->is_member) return responder.send(welcome(std::move(approval->welcome), *join));
   if (forwarded_.size() >= kMostForwardedJoins)
     return responder.send(http::text_response(503, "many edges are joining at once"));
@@ -150,7 +179,19 @@ void OriginJoins::handle(const http::Request& request, http::Responder responder
   const auto approval = review(*join, *origin_.state().membership(), cluster_, loop_.wall_time());
   if (!approval) return responder.send(approval.error());
 
-  const auto decided = [responder, welcome = approval->welcome](const Result<ingest::IngestResult>& verdict) {
+  const auto under_way = std::make_shared<bool>();
+  if (approval->names_left) {
+    const timeline::JoinedEdge& edge = approval->welcome.edge;
+    std::erase_if(moving_, [](const auto& one) { return one.second.expired(); });
+    const std::size_t others = std::ranges::count_if(moving_, [&](const auto& one) {
+      return one.first.first == edge.key && one.first.second != edge.name;
+    });
+    if (others >= *approval->names_left) return responder.send(http::text_response(409, kTooManyNames));
+    moving_[{edge.key, edge.name}] = under_way;
+  }
+
+  const auto decided = [responder, under_way,
+                        welcome = approval->welcome](const Result<ingest::IngestResult>& verdict) {
     if (!verdict) return responder.send(http::text_response(503, verdict.error().message));
     if (verdict->kind != ingest::IngestResult::Kind::kDone)
       return responder.send(http::text_response(409, verdict->message));

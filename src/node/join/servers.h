@@ -4,6 +4,8 @@
 #pragma once
 
 #include <list>
+#include <map>
+#include <set>
 
 #include "node/join/edition_desk.h"
 #include "node/join/request.h"
@@ -39,6 +41,9 @@ class ShieldJoins final : public http::Handler {
   void offer_edition();
   // Fails if the edge would get no file, or older keys than the cluster has.
   Result<> can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const;
+  // A member that is told to wait cannot start. So the origins hear from here that it lives.
+  void note_waiting(const std::string& member);
+  void report_waiting();
   void ask_origin(std::list<Forwarded>::iterator forwarded);
   http::Response welcome(Welcome welcome, const SignedJoin& join);
 
@@ -53,6 +58,9 @@ class ShieldJoins final : public http::Handler {
   timeline::SharedEdition hashed_;  // The edition whose text has `revision_`.
   std::string revision_;
   std::list<Forwarded> forwarded_;
+  std::set<std::string> waiting_;  // Since the last report.
+  Handle next_report_;
+  std::list<Handle> reports_;
   std::size_t working_origin_ = 0;  // The last that answered.
 };
 
@@ -72,6 +80,8 @@ class OriginJoins final : public http::Handler {
   const config::Cluster& cluster_;
   origin::Origin& origin_;
   EditionDesk editions_{loop_, cluster_, origin_};
+  // By key and name, the members that have moved and are being committed.
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<void>> moving_;
 };
 
 }  // namespace tidewave::node

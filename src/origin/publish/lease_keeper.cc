@@ -1,6 +1,7 @@
 #include "origin/publish/lease_keeper.h"
 
 #include "base/log.h"
+#include "base/text.h"
 
 namespace tidewave::origin {
 namespace {
@@ -28,6 +29,11 @@ bool is_on_record(const timeline::ExpireLeases& silent, const timeline::Membersh
 }
 
 }  // namespace
+
+void LeaseKeeper::hear_waiting(std::string_view names) {
+  while (!names.empty() && waiting_.size() < timeline::Membership::kMostEdges)
+    waiting_.emplace(take_until(names, '\n'));
+}
 
 void LeaseKeeper::tick() {
   tick_ = scheduler_.after(kLeaseTick, [this] { tick(); });
@@ -59,7 +65,9 @@ timeline::ExpireLeases LeaseKeeper::count_silence(Instant now) {
   for (auto& [name, site] : sites_) {
     for (std::size_t nth = 0; nth < site.leases.size(); ++nth) {
       Lease& lease = site.leases[nth];
-      lease.silence = places_.is_heard(name, lease.id, now) ? 0s : lease.silence + kLeaseTick;
+      const bool is_heard =
+          places_.is_heard(name, lease.id, now) || waiting_.contains((*site.edges)[nth].name);
+      lease.silence = is_heard ? 0s : lease.silence + kLeaseTick;
       lease.was_heard |= lease.silence == 0s;
       // An origin that has restarted need not count again what another has counted.
       const bool agrees = !lease.was_heard && lease.silence >= kTimeToHear &&
@@ -68,6 +76,7 @@ timeline::ExpireLeases LeaseKeeper::count_silence(Instant now) {
         silent.keys.emplace((*site.edges)[nth].name, (*site.edges)[nth].key);
     }
   }
+  waiting_.clear();
   return silent;
 }
 

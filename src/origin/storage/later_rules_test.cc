@@ -441,6 +441,20 @@ TEST_F(RulesAtARestore, ARevocationWhoseDateIsForgottenStays) {
   EXPECT_EQ(revoked_in(restored(backup, {other})), "12");
 }
 
+TEST_F(RulesAtARestore, LevelTwoDatesNoLiftAndKeepsEveryRevocation) {
+  const CommittedLog sunday = after(CommittedLog(0), ingest::RaiseLevel{kLevelThree - 1});
+  const CommittedLog other = after(sunday, revoke(1));
+  const CommittedLog backup = after(sunday, revoke(2));
+  const CommittedLog later = after(other, revoke(3));
+  const CommittedLog sequel = after(backup, revoke(4), lift(2), Order::kAllow, blackout({}));
+  const CommittedLog log = restored(backup, {later, sequel});
+  EXPECT_EQ(revoked_in(log), "134");
+  for (const CommittedLog* one : {&sequel, &log}) {
+    for (const auto& [rule, date] : one->ledger().notes().tables().rule_dates)
+      EXPECT_TRUE(rule == "revocations" || rule.starts_with(ingest::kTermRules)) << rule;
+  }
+}
+
 TEST_F(RulesAtARestore, EdgesThatJoinedAfterTheBackupStayMembers) {
   const auto joins = [](const std::string& name, const std::string& key = "key") {
     return timeline::ChangeMembership{timeline::JoinedEdge{name, "token", name, {.port = 80}, key}};
