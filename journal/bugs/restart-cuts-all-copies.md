@@ -26,5 +26,6 @@ That wait follows the encoder on air. A standby with much longer segments, or a 
 Waiting for each source's longest segment was the first plan, but nobody knows the length of a first one. Origins of 0.5.0 do not report the age, so the first wait stays.
 
 **Tests.** `Waiting.ARestartedOriginIsNotBackWhileAnotherHasAnUploadFromBefore` and `ServerTest.KnowsSinceWhenItsOldestUploadHasBeenArriving`.
+"a long upload that no playlist lists" in `tests/end_to_end/restart.test.mjs` loses all three copies with 0.5.0, and now one.
 
 **Cost.** An encoder that hangs in mid-upload holds `restart` up until the origins close that upload, after 60 s.

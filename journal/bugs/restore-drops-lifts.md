@@ -16,4 +16,4 @@
 **Tests.** In `RulesAtARestore`: `AVoteThatNoJournalContradictsUndoesNoLaterLift`, `AnotherHistorysLiftsCountFromTheBackupOn`, `TheLatestWordOnEachAccountHolds`, `TheLatestWordHoldsHoweverHistoriesAreMerged`, `ARevocationWhoseDateIsForgottenStays` and `EdgesThatJoinedAfterTheBackupStayMembers`.
 `AnotherHistorysMereVoteLiftsNothing` guards what must not change.
 
-**Cost.** Up to about 20 MB in each origin's ledger, and a note for each channel that was ever allowed or blacked out. `restore` admits the new members one by one, so its time grows with their square.
+**Cost.** Up to about 20 MB in each origin's ledger, and a note for each channel that was ever allowed or blacked out. `restore` admits the new members one by one, so its time grows with their square: 30,000 took 16 s on a shared core.

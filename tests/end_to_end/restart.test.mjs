@@ -1,7 +1,10 @@
 // `tidewave restart` stops no node that could not come back as it was.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { cp, readFile, rename, writeFile } from "node:fs/promises";
+import { request } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { TIDEWAVE, until } from "./support/process.mjs";
@@ -67,4 +70,27 @@ test("an edge stays drained though its restart is interrupted", async (t) => {
   await cluster.command("undrain", edge.name);
   await cluster.command("restart", edge.name);
   await edge.ready();
+});
+
+test("a long upload that no playlist lists loses only one of its three copies", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const headers = { Authorization: `Bearer ${cluster.token}`, Expect: "100-continue" };
+  const uploads = cluster.origins.map(({ url }) =>
+    request(`${url}/ingest/match@standby.1/0.ts`, { method: "PUT", headers, agent: false }),
+  );
+  const outcomes = uploads.map((upload) =>
+    once(upload, "response").then(
+      ([reply]) => reply.resume().statusCode,
+      () => "cut",
+    ),
+  );
+  await Promise.all(uploads.map((upload) => once(upload, "continue")));
+  for (const upload of uploads) upload.write("begun");
+  const restarted = cluster.command("restart", "origin");
+  await Promise.race(outcomes);
+  await sleep(5000); // Over two rests between origins.
+  await Promise.all(cluster.origins.map((origin) => origin.ready()));
+  for (const upload of uploads) upload.end("ended");
+  assert.deepEqual((await Promise.all(outcomes)).sort(), [200, 200, "cut"]);
+  await restarted;
 });
