@@ -73,6 +73,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Chromium could not play the manual's fMP4 command](chromium-cannot-start.md)
 - [Chromium gave up at a repeated segment of MPEG-TS](chromium-dies-at-repeat.md)
 - [Chromium's sound was 2 s off for good](chromium-out-of-step.md)
+- [dash.js could not play ClearKey with a licence server](clearkey-without-a-key-id.md)
 - [A clip between two renditions' discontinuities can lack one of them](clip-between-discontinuities.md)
 - [A clip that began at a segment's date froze hls.js](clip-on-a-cut.md)
 - [After `end`, an unnamed encoder that numbers from the clock stays refused](clock-numbers-stay-ended.md)

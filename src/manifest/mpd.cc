@@ -47,7 +47,7 @@ AdaptationSet set_for(const Rendition& rendition) {
   const media::Stream& stream = rendition.stream();
   AdaptationSet set{.codec_family = stream.codec_family(),
                     .channels = stream.channels,
-                    .protection = content_protection(rendition.decoding->keys)};
+                    .protection = content_protection(rendition.decoding->keys, stream.key_id)};
   if (stream.kind == media::Kind::kAudio) set.language = stream.language;
   if (const auto& named = rendition.named; named && named->track) {
     if (!named->language.empty()) set.language = named->language;

@@ -30,10 +30,10 @@ std::string protection_element(std::string_view scheme, std::string_view child, 
                      content);
 }
 
-std::string default_kid(const std::vector<timeline::Key>& keys) {
+std::string default_kid(const std::vector<timeline::Key>& keys, std::string_view of_init) {
   const auto key = std::ranges::find_if(keys, [](const timeline::Key& each) { return each.id.size() == 32; });
-  if (key == keys.end() || !from_hex(key->id)) return {};
-  const std::string id = boost::algorithm::to_lower_copy(key->id);
+  const std::string id = boost::algorithm::to_lower_copy(key == keys.end() ? std::string(of_init) : key->id);
+  if (id.size() != 32 || !from_hex(id)) return {};
   return fmt::format(" cenc:default_KID=\"{}-{}-{}-{}-{}\"", id.substr(0, 8), id.substr(8, 4),
                      id.substr(12, 4), id.substr(16, 4), id.substr(20));
 }
@@ -294,11 +294,11 @@ std::string xml_text(std::string_view text) {
   return escaped;
 }
 
-std::string content_protection(const std::vector<timeline::Key>& keys) {
+std::string content_protection(const std::vector<timeline::Key>& keys, std::string_view key_id) {
   if (keys.empty()) return {};
   std::string text =
       fmt::format("<ContentProtection schemeIdUri=\"urn:mpeg:dash:mp4protection:2011\" value=\"{}\"{}/>\n",
-                  keys.front().method == "SAMPLE-AES" ? "cbcs" : "cenc", default_kid(keys));
+                  keys.front().method == "SAMPLE-AES" ? "cbcs" : "cenc", default_kid(keys, key_id));
   for (const timeline::Key& key : keys) {
     if (key.format.starts_with("urn:uuid:")) {
       text += protection_element(key.format, "cenc:pssh", inline_data(key.uri));

@@ -60,8 +60,11 @@ const std::map<std::string, std::string> kRecordings = {
 
 TEST(Reading, DescribesRealPackagersOutput) {
   for (const auto& [name, expected] : kRecordings) {
-    const Reading reading = read(recording(name));
+    Reading reading = read(recording(name));
     EXPECT_EQ(text_of(describe(reading)), expected) << name;
+    // A key's ID is pinned exactly, and all the rest by its size.
+    const std::string key_id = name.ends_with("cbcs.mp4") ? "0123456789abcdef0123456789abcdef" : "";
+    for (Track& track : reading.tracks) EXPECT_EQ(std::exchange(track.stream.key_id, ""), key_id) << name;
     EXPECT_LT(codec::encode(reading).size(), 150U) << name;
   }
 }

@@ -27,6 +27,7 @@ struct Stream {
   std::string language;  // ISO 639-2.
   // What a long empty edit adds to its segments' Timing, in ticks. DASH players go by the times without it.
   std::int64_t ignored_edit = 0;
+  std::string key_id;  // The `default_KID` of Common Encryption, in hexadecimal digits. Empty: it has none.
 
   // The codec, whatever its profile, level and sample entry: "h264", "hevc", "aac", "mp3", "ac-3" and so on.
   std::string_view codec_family() const;
@@ -37,7 +38,7 @@ struct Stream {
   bool operator==(const Stream&) const = default;
 
   TIDEWAVE_TAGS(Stream, (1, kind), (2, codec), (3, width), (4, height), (5, sample_rate), (6, channels),
-                (7, language), (8, ignored_edit));
+                (7, language), (8, ignored_edit), (9, key_id));
 };
 
 bool has_kind(std::span<const Stream> streams, Kind kind);

@@ -34,7 +34,10 @@ bool has_room_for_feed(ChannelDraft& channel, const Run& run, std::string_view p
 File file_of(const ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
   File file{uploaded.object, uploaded.reading, uploaded.sample, arrival.times, arrival.stamp, channel.now()};
   if (channel.level() < kLevelThree) {
-    for (media::Track& track : file.reading.tracks) track.silent_frame.reset();
+    for (media::Track& track : file.reading.tracks) {
+      track.silent_frame.reset();
+      track.stream.key_id.clear();
+    }
   }
   return file;
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/text.h"
 #include "media/parse/audio_headers.h"
 #include "media/parse/boxes.h"
 #include "media/parse/containers.h"
@@ -59,6 +60,10 @@ std::optional<Stream> read_sample_entry(Kind kind, const Box& entry) {
   const auto is_plain = [](unsigned char each) { return std::isalnum(each) != 0 || each == '-'; };
   if (stream.codec.size() != 4 || !std::ranges::all_of(stream.codec, is_plain)) return std::nullopt;
   if (kind == Kind::kSubtitles) return stream;
+  // With rotating keys it may be all zeros (ISO/IEC 23001-7, 8.2).
+  const std::string_view key_id = after(box_at(boxes, {"sinf", "schi", "tenc"}), 8).substr(0, 16);
+  if (key_id.size() == 16 && key_id.find_first_not_of('\0') != std::string_view::npos)
+    stream.key_id = to_hex(key_id);
   if (kind == Kind::kVideo) {
     stream.width = number_at(entry.content, 24, 2);
     stream.height = number_at(entry.content, 26, 2);
