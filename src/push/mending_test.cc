@@ -3,6 +3,7 @@
 
 #include "push/push_fixture.h"
 #include "support/damaged_segments.h"
+#include "support/known_issue.h"
 
 namespace tidewave::push {
 namespace {
@@ -142,6 +143,22 @@ TEST_F(PushWithSound, LeavesAStillPictureWhoseSoundComesAfterIt) {
   ASSERT_NE(video_slot(still), nullptr);
   EXPECT_EQ(video_slot(still)->duration, 4s);
   EXPECT_EQ(video().next, 8U);
+}
+
+TEST_F(PushWithSound, LeavesAStillPictureBesidePackedAudio) {
+  std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+  Digest still;
+  for (Duration start = 2s; start < 20s; start += 2s) {
+    wait(2s);
+    const std::string path = fmt::format("a{}.aac", start / 1s);
+    put(path, segments::packed_audio(clip_of("a", start)));
+    put("a.m3u8", text += fmt::format("#EXTINF:2,\n{}\n", path));
+    if (start == 12s) still = send("v", 10s, frames_of(2400ms, 1600ms, 2200ms));
+    if (start < 10s || start > 12s) send("v", start);
+  }
+  wait(1s);
+  ASSERT_NE(video_slot(whole_video(18s)), nullptr);
+  EXPECT_KNOWN_ISSUE("still-beside-packed-audio", video_slot(still) != nullptr, true, false);
 }
 
 TEST_F(PushWithSound, MendsAHoleOnceItsSoundIsOverdue) {

@@ -18,7 +18,11 @@ struct Counterpart {
 struct LockedEdge {
   Duration at{};
   bool fits_cuts = false;  // By this clock, both encoders cut at the same frames.
+  Duration lag{};          // By this clock, one of them makes each frame so much later than the other.
 };
+
+// When its sender had the entry, less its length.
+StreamClock began(const SegmentTimes& mark) { return std::min(mark.made, mark.spooled) - mark.duration; }
 
 // Those of the feed's entries that the clock puts near `shown`, in order.
 std::vector<Counterpart> counterparts_of(const SegmentTimes& shown, const InputPlaylist& feed,
@@ -46,14 +50,15 @@ std::optional<LockedEdge> edge_by(SharedClock clock, const SegmentTimes& shown, 
                       std::chrono::abs(each.mark.made - shown.made));
   });
   if (nearest == all.end()) return std::nullopt;
-  if (agree(nearest->ahead, 0s)) return LockedEdge{nearest->mark.start + rest, true};
+  const Duration lag = std::chrono::abs(began(nearest->mark) - began(shown) - nearest->ahead);
+  if (agree(nearest->ahead, 0s)) return LockedEdge{nearest->mark.start + rest, true, lag};
   Duration at = nearest->mark.start - nearest->ahead + rest;
   // The standby has lost that time, and goes on with what follows it.
   if (const auto next = std::next(nearest); next != all.end() && next->ahead > nearest->ahead)
     at = std::min(at, next->mark.start + std::max<Duration>(rest - next->ahead, 0s));
   const Duration length = std::max(shown.duration, kTolerance);
   const Duration beyond_cut = std::chrono::abs(nearest->ahead) % length;
-  return LockedEdge{at, agree(beyond_cut, 0s) || agree(beyond_cut, length)};
+  return LockedEdge{at, agree(beyond_cut, 0s) || agree(beyond_cut, length), lag};
 }
 
 // Timestamps that count from each encoder's start, as ffmpeg's do, fit the cuts though they are not shared.
@@ -74,8 +79,11 @@ std::optional<Duration> locked_edge(const Context& context, const Run& standby) 
     const Duration rest = context.live_edge(true) - on_air->done->start;
     const std::optional<LockedEdge> stamped = edge_by(by_timestamps, *on_air->done, rest, feed);
     const std::optional<LockedEdge> dated = edge_by(by_dates, *on_air->done, rest, feed);
-    const bool goes_by_dates = !stamped || (dated && dated->fits_cuts &&
-                                            (!stamped->fits_cuts || begin_alike(*context.air(), standby)));
+    // Each encoder's own dates may fit the cuts by chance. The arrivals then show which clock is off.
+    const bool goes_by_dates =
+        !stamped ||
+        (dated && dated->fits_cuts &&
+         (!stamped->fits_cuts || (begin_alike(*context.air(), standby) && dated->lag < stamped->lag)));
     const std::optional<LockedEdge>& edge = goes_by_dates ? dated : stamped;
     if (edge && (!best || rest < best->first)) best = {rest, edge->at};
   }

@@ -1,6 +1,7 @@
 // Takeovers at which both encoders have sent everything, so that viewers must lose nothing.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
 namespace tidewave::ingest {
@@ -68,6 +69,33 @@ TEST_F(LockedTakeovers, GoByTimestampsIfEachEncoderDatesThemByItsOwnClock) {
     finish();
     EXPECT_THAT(listing("v"), HasSubstr("main.1:v:18 | backup.1:v:20 ")) << began << ' ' << error;
   }
+}
+
+// Both clocks then fit the cuts.
+TEST_F(LockedTakeovers, GoByTimestampsIfTheDatesAreWholeSegmentsApart) {
+  is_locked = true;
+  for (const int error : {2, -2, 4, -4, 30}) {
+    for (const double delay : {0.0, 0.3}) {
+      channel = fmt::format("case{}", world.elapsed() / 1s);
+      clock_error = 0;
+      play("main.1", 0, {{"v", "2*20"}});
+      clock_error = error;
+      play("backup.1", 0, {{.name = "v", .lengths = "2*26", .delay = delay}});
+      finish();
+      EXPECT_THAT(listing("v"), HasSubstr("main.1:v:38 | backup.1:v:40 ")) << error << ' ' << delay;
+    }
+  }
+}
+
+// Its timestamps, dates and arrivals are those of an ffmpeg that began a segment later, and does not lag.
+TEST_F(LockedTakeovers, GoByDatesIfTheBackupDatesItsFramesAsLateAsItSendsThem) {
+  is_locked = true;
+  play("main.1", 0, {{"v", "2*10"}});
+  clock_error = 2;
+  play("backup.1", 0, {{.name = "v", .lengths = "2*16", .delay = 2}});
+  finish();
+  EXPECT_KNOWN_ISSUE("locked-by-two-clocks", listing("v"), HasSubstr("main.1:v:18 | backup.1:v:20 "),
+                     HasSubstr("main.1:v:18 | backup.1:v:18 "));
 }
 
 class LatePictures : public testing::Test, public ScriptedRuns {};
