@@ -62,6 +62,8 @@ Every developer, tester and reviewer that an entry names is a model.
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
 - [A test let GStreamer's old `playbin` hang, in about one run of 80](playbin-hangs-in-a-test.md)
 - [No origin opened a journal of 0.3.0 in which an encoder had restarted](retired-tag-used-again.md)
+- [Locked encoders were joined by dates that only happened to fit their cuts](locked-by-the-wrong-clock.md)
+- [Push takes a still picture for a hole if the sound is packed audio](still-beside-packed-audio.md)
 - [`save` sent its access token in the clear](save-in-the-clear.md)
 - [A power cut before the restart that a new `data_dir` waited for started all origins empty](power-cut-before-a-move.md)
 - [`save` exited with 0 before its segments were on the disk](save-was-not-synced.md)

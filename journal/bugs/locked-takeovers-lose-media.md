@@ -20,7 +20,7 @@
 | The clock that agrees with the arrivals | Not built. A backup may be up to 30 s ahead or behind |
 | Dates if they fit the cuts, and the timestamps either do not, or began at the same value in both runs | Chosen |
 
-One pair cannot be told apart. Encoders that share timestamps, began at the same frame, and whose own clocks differ by a whole number of segments within 0.1 s, send what two ffmpegs send that began so far apart. They are joined by their dates.
+That rule joined some encoders by the wrong clock, so [their arrivals now count too](locked-by-the-wrong-clock.md).
 
 **In DASH,** the new period now begins with the old source's last sound if the timestamps run on, and the codec, rate, channels, track and edit list are equal. That changes an MPD's text, so it needs level 3.
 Encrypted sound is not shared, as its init segment holds the key's id and IV. Two encoders may choose different IVs, and sound under the wrong one could stop a player. That stays open, as `encrypted-sound-at-a-takeover`.
