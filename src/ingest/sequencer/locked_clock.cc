@@ -22,7 +22,9 @@ struct LockedEdge {
 };
 
 // When its sender had the entry, less its length.
-StreamClock began(const SegmentTimes& mark) { return std::min(mark.made, mark.spooled) - mark.duration; }
+StreamClock began(const SegmentTimes& mark) {
+  return std::min(mark.made, mark.spooled) - mark.duration;
+}
 
 // Those of the feed's entries that the clock puts near `shown`, in order.
 std::vector<Counterpart> counterparts_of(const SegmentTimes& shown, const InputPlaylist& feed,
