@@ -406,6 +406,7 @@ class RunningEdge final : public Edge {
             .max_viewers = most == 0 ? overload::kUnlimited : most,
             .link_rate = kPayloadShare / 8 *
                          parse_link_rate(configuration_->settings.link_rate).value_or(overload::kUnlimited),
+            .most_bytes = most_bytes_,
             .edges_in_site = static_cast<double>(site_.edges_in_site()),
             .room_in_site = static_cast<double>(balancer_.room_in_site()),
             .cannot_move = sessions_.share_that_cannot_move(),

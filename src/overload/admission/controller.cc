@@ -201,9 +201,16 @@ double Controller::spare(const Situation& situation, Instant now) const {
   if (was_just_lowered(situation, now) || link_.has_late_deliveries() ||
       link_.was_congested_within(kSettling))
     return 0;
+  // Guests come all at once and cannot be refused, so a guess is not offered to them. Until it has viewers
+  // enough for a mean, the missing ones count as watching the highest rendition.
+  const double bytes = std::lerp(std::max(situation.most_bytes, full_cost_.bytes), full_cost_.bytes,
+                                 std::min(1.0, situation.viewers / kFewestVotes));
+  const auto loops = static_cast<double>(loops_.size());
+  double on_processor = processor_.capacity_for_moves(now);
+  if (situation.max_viewers == kUnlimited && is_quiet_processor(situation.viewers, on_processor, loops))
+    on_processor = std::min(on_processor, kPlacesOfQuietLoop * loops);
   // Near its limit an edge would only pass them on again.
-  const double measured =
-      std::min(processor_.capacity_for_moves(now), places_in(link_.capacity(), full_cost_.bytes));
+  const double measured = std::min(on_processor, places_in(link_.capacity(), bytes));
   const double stated = std::min(situation.max_viewers, descriptor_places(situation));
   return std::max(0.0, std::min(kAdmissionShare * measured, kFullShare * stated) - situation.viewers);
 }

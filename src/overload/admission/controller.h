@@ -23,6 +23,7 @@ struct Situation {
   double viewers = 0;
   double max_viewers = kUnlimited;
   double link_rate = kUnlimited;  // As declared, in bytes of segments a second.
+  double most_bytes = 0;          // What a viewer of the highest rendition takes each second, or 0.
   double edges_in_site = 1;
   double room_in_site = 0;       // Places at other edges to which playing viewers can be moved.
   double cannot_move = 0;        // The share of the viewers whom no redirect can take there.

@@ -1,6 +1,6 @@
 #include "overload/admission/controller.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "support/known_issue.h"
 
@@ -63,6 +63,26 @@ TEST_F(Control, MovesHaveNotFailedWhileNobodyHasAskedForAPlaylist) {
   EXPECT_FALSE(decision_.strained);
   run(200ms, {240, 1, true});
   EXPECT_TRUE(decision_.strained);
+}
+
+TEST_F(Control, AnEdgeThatHasYetToKnowItsAudienceOffersOnlyWhatItsLinkSurelyCarries) {
+  situation_ = {.link_rate = 1e8, .most_bytes = 1e6};
+  run(10s, {0, 0.001});
+  EXPECT_DOUBLE_EQ(decision_.spare, 85);
+  situation_.viewers = 1;
+  run(10s, {.serves = 1, .use = 0.001, .bytes_each = 5e4});
+  EXPECT_LT(decision_.spare, 100);
+  situation_.viewers = 30;
+  run(60s, {30, 0.001});
+  EXPECT_NEAR(decision_.spare, 170 - 30, 1);
+}
+
+TEST_F(Control, AQuietProcessorOffersNoMoreThanAnyCoreCarriesUnlessItsOperatorSaysSo) {
+  run(10s, {0, 0.001});
+  EXPECT_THAT(decision_.spare, testing::AllOf(testing::Ge(500), testing::Le(1000)));
+  situation_.max_viewers = 4000;
+  run(1s, {0, 0.001});
+  EXPECT_DOUBLE_EQ(decision_.spare, 3800);
 }
 
 TEST_F(Control, MovesHaveFailedOnceThoseWhoAskedHaveStayed) {

@@ -8,9 +8,6 @@ namespace {
 
 // From this share of its places on, a real core's estimate was within an eighth of what it then admitted.
 constexpr double kProcessorShows = 0.8;
-// No quiet loop is taken to carry more than this. One core was measured at 1,300 to 2,000, at full size over
-// TLS.
-constexpr double kPlacesOfQuietLoop = 1000;
 constexpr Duration kQuietMean = 30s;
 
 }  // namespace

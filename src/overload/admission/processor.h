@@ -20,6 +20,10 @@ inline bool is_mostly_bytes(const Load& load) {
   return 2 * load.bytes > work_of(load);
 }
 
+// No quiet loop is taken to carry more than this. One core was measured at 1,300 to 2,000, at full size over
+// TLS.
+inline constexpr double kPlacesOfQuietLoop = 1000;
+
 // Whether its `places` are extrapolated from what is mostly overhead.
 inline bool is_quiet_processor(double viewers, double places, double loops) {
   return viewers < kFewestViewers * loops && 2 * viewers < places;
