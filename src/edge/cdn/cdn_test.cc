@@ -178,6 +178,18 @@ TEST_F(OtherCdn, NobodyIsSteeredBackIntoAnotherChannelsReserve) {
   EXPECT_GT(returns_with_reserve_for("match"), 0);
 }
 
+TEST_F(OtherCdn, ViewersAreSteeredBackByTheFreePlacesHoweverManyAreThere) {
+  for (current = 2; current > 0; --current) command("drain");
+  reconfigure([](Configuration& configuration) { configuration.settings.max_viewers = 100; });
+  world.run_for(3s);
+  const std::string playlist = first_playlist();
+  // A thousand viewers ask for 8 s, which is time enough for the first to have shown at the edge.
+  int returns = 0;
+  for (int i = 0; i < 4000; ++i, world.run_for(2ms))
+    returns += priority(playlist, "cdn").starts_with(R"(["main")") ? 1 : 0;
+  EXPECT_THAT(returns, testing::AllOf(testing::Ge(20), testing::Le(85)));
+}
+
 TEST_F(OtherCdn, ASharedSessionIsListedThoughItsSegmentsAreElsewhere) {
   set_share(1);
   const std::string playlist = first_playlist();

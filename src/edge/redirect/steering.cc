@@ -252,6 +252,11 @@ http::Response Steering::manifest(const http::Request& request, std::string_view
   const std::string current = pathway_in_use(request);
   std::vector<Way> ways = site_ways(request, channel, self);
   add_cdn_way(ways, request, id);
+  // A lost site has no more viewers than places, but a CDN can have any number.
+  if (Way& home = ways.front(); home.is_wanted && current == kCdnPathway) {
+    home.is_wanted = balancer_.dispatcher().calls_home(home.site, overload::channel_mark(channel),
+                                                       fraction_of(loop_.random()), loop_.now());
+  }
   std::ranges::stable_sort(ways, std::greater{}, [&](const Way& way) {
     const bool is_current = way.pathway == current;
     // A silent edge is left only for a site that can take the player, as it may well be playing.

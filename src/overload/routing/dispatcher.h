@@ -123,6 +123,9 @@ class Dispatcher {
   // The share of its spare places that newcomers may have: 0 when only the reserve is left. None if it is
   // down. Places that are held for other channels than `channel` do not count.
   std::optional<double> vacancy_of(std::string_view site, ChannelMark channel = 0) const;
+  // Whether this edge may call one more viewer home to that site, of an audience that can have any size. All
+  // the edges that may be asked call a small share of its room in each second. `lot` is random, from 0 to 1.
+  bool calls_home(std::string_view site, ChannelMark channel, double lot, Instant now);
 
   // Newcomers of one area can be sent to the same sites.
   std::uint64_t area_of(const IpAddress& address) const;
@@ -225,6 +228,8 @@ class Dispatcher {
     double boost = 1;                     // Redirects for each one that is followed.
     std::optional<Instant> queued_since;  // While newcomers have to wait for their turn.
     Instant queued_at = Instant::min();
+    double calls_left = 0;  // For calls_home(), as of:
+    Instant called_at;
 
     // What was learnt of it under the last directory. Edges join in a crowd, when its queue must not be lost.
     void take_over(const Site& before);

@@ -2,6 +2,7 @@
 // drawn by weighted rendezvous hashing, so that a session keeps its choice while the figures change a little.
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/digest.h"
 #include "overload/routing/dispatcher.h"
@@ -9,6 +10,10 @@
 
 namespace tidewave::overload {
 namespace {
+
+// Of a site's room, in each second. Whoever is called shows in its figures within about 5 s.
+constexpr double kCalledHome = 0.08;
+constexpr Duration kCallsKeptFor = 2s;
 
 // Among several, each has the highest score in proportion to its weight.
 double score(double weight, std::uint64_t lot, std::uint64_t candidate) {
@@ -154,6 +159,23 @@ std::optional<double> Dispatcher::vacancy_of(std::string_view site, ChannelMark 
   const Site* found = site_named(site);
   if (found == nullptr || !found->is_alive) return std::nullopt;
   return std::min(1.0, ratio(found->at_edges.room_for(channel), found->spare_at_edges));
+}
+
+bool Dispatcher::calls_home(std::string_view site, ChannelMark channel, double lot, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto found = sites_.find(site);
+  if (found == sites_.end() || found->second.listing == nullptr) return false;
+  Site& home = found->second;
+  // Its viewers ask at its own edges, or at their backups.
+  std::size_t asked = home.members.size();
+  for (const Site* other : home.overflow ? *home.overflow : open_sites_)
+    asked += other == &home ? 0 : other->members.size();
+  const double rate = kCalledHome * home.at_edges.room_for(channel) / std::max<double>(1, asked);
+  const double gained = rate * to_seconds(std::max<Duration>(now - std::exchange(home.called_at, now), 0s));
+  const double left = std::min(home.calls_left + gained, rate * to_seconds(kCallsKeptFor));
+  // In a large fleet an edge has only a part of one call, and draws lots with that.
+  home.calls_left = std::max(0.0, left - 1);
+  return lot < left;
 }
 
 bool Dispatcher::strands_its_viewers(std::string_view site, EdgeId id) const {
