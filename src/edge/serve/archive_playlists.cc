@@ -42,6 +42,7 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
   const bool gzip = pending.options.gzip;
   const ClientTable::ClientId client = pending.client_id();
   if (is_new) take_place(text->second, pending);
+  if (is_new && key.id.range && !key.is_delta) context_.range_load.note_asked(pending.session, now);
   text->second.waiting.emplace_back(std::move(pending));
   if (!is_new) return;
   read_pages(std::make_shared<Job>(Job{key, state, std::move(headers), gzip, client}));
@@ -122,8 +123,9 @@ ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
 
 void ArchivePlaylists::write_off_the_loop(const std::shared_ptr<const Job>& job) {
   is_writing_ = true;
-  context_.loop.offload(Scheduler::Lane::kLong, [this, job] {
-    return [this, job, text = job->write()] {
+  context_.loop.offload(Scheduler::Lane::kLong, [this, job, began = context_.loop.now()] {
+    return [this, job, began, text = job->write()] {
+      if (job->key.id.range) context_.range_load.note_written(context_.loop.now() - began);
       is_writing_ = false;
       write_next();
       finish(job->key, text);

@@ -15,6 +15,7 @@
 #include "edge/serve/held_requests.h"
 #include "edge/serve/lease_clock.h"
 #include "edge/serve/meters.h"
+#include "edge/serve/range_load.h"
 #include "edge/serve/read_barrier.h"
 #include "edge/session_log.h"
 #include "edge/settings.h"
@@ -90,6 +91,7 @@ class WorkerContext {
   LeaseClock lease_clock{loop};
   SessionClock session_clock;
   OverloadActions actions;
+  RangeLoad range_load;
   std::vector<ClientTable::Sighting> sightings;  // Both since the last tick.
   std::vector<Experience::Delivery> deliveries;
   std::shared_ptr<const Configuration> configuration;
