@@ -19,6 +19,18 @@ The longest wait of any edge for a round, in virtual time, over 120 seeds. The v
 | Before | 500 to 520 ms | 17 |
 | After | 320 to 340 ms | 0 |
 
-**Test.** `Regions.NorDoesOneThatStopsAsAnUnwatchedSegmentIsPublished`, which measured 516 ms before.
+**That was not enough.** The small night still missed in 1 of 8 runs, with 640 ms in the stutter. (Another run missed in its crowd, with 569 ms, beside other work.) So I logged every slow fetch in a harder case, with TLS, cells and 20 side channels.
 
-**Cost.** With regions, a fetch that a viewer waits for and that crosses regions now sends a health check at each tier. A shield has at most one open from each cache.
+The viewer usually *joins a prefetch*, which its own first playlist has begun. Only its own edge learned that a viewer now waited. The relay and the shields went on as for a prefetch, until the request was sent again after 500 ms.
+Now a shield treats the whole live end as awaited, and an edge tells its relay by asking for one byte. A shield that has answered one check is also checked again, since a stuttering one may stop in between.
+
+Treating every prefetch as awaited at the edges too would have been simpler. But each relay would then check the shields in every burst, and race them when they are busiest.
+
+| The harder case, one run each | Worst step's wait |
+|---|---|
+| With the first fix, and repeated checks | 567 ms |
+| With all | 372 ms |
+
+**Tests.** `Regions.NorDoesOneThatStopsAsAnUnwatchedSegmentIsPublished`, which measured 516 ms before, and `Regions.NorIfTheViewerJoinsAPrefetchThroughItsCell`.
+
+**Cost.** With regions, a fetch that a viewer waits for, or a shield's fetch of the live end, sends a health check once it has taken 50 ms. A shield has at most one open from each cache.

@@ -147,6 +147,39 @@ TEST(Regions, NorDoesOneThatStopsAsAnUnwatchedSegmentIsPublished) {
   }
 }
 
+// A channel's first playlist has its newest segments prefetched, and the viewer asks for them a moment later.
+TEST(Regions, NorIfTheViewerJoinsAPrefetchThroughItsCell) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    Tree tree(seed, 6, 9, kRenditions, true, 3);
+    Rounds rounds(tree);
+    rounds.play(4);
+    for (Tree::EdgeNode& edge : tree.edges) edge.has_viewers = false;
+    tree.shields[seed % 6].host.pause();
+    std::vector<ObjectRef> round(kRenditions);
+    for (timeline::TrackId track = 0; track < kRenditions; ++track)
+      round[track] = tree.broadcast.publish(track, 2000 + seed);
+    const auto at_members = [&](const auto& ask) {
+      for (Tree::EdgeNode& edge : tree.edges) {
+        for (const ObjectRef& ref : round) {
+          if (!edge.follower.is_relay()) ask(edge.cache, ref);
+        }
+      }
+    };
+    tree.world.run_for(80ms);
+    at_members([](SegmentCache& cache, const ObjectRef& ref) { cache.prefetch(ref); });
+    tree.world.run_for(20ms);
+    int missing = 0;
+    at_members([&](SegmentCache& cache, const ObjectRef& ref) {
+      ++missing;
+      cache.get(ref, [&](const Result<VerifiedBody>& body, Lookup) { missing -= body ? 1 : 0; });
+    });
+    ASSERT_GT(missing, 0);
+    const Duration began = tree.world.elapsed();
+    ASSERT_TRUE(tree.world.run_until([&] { return missing == 0; }, 10s));
+    EXPECT_LT((tree.world.elapsed() - began) / 1ms, 320) << seed;
+  }
+}
+
 // Each pair of an edge and a shield that have not spoken since one of them started costs a TLS handshake.
 TEST(Regions, OneThatReturnsCostsFewConnectionsWithTheOthers) {
   constexpr int kEdgesInRegion = 4;

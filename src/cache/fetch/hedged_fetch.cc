@@ -54,7 +54,22 @@ HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& ref, Route rout
 }
 
 void HedgedFetch::set_urgency(Urgency urgency) {
-  if (std::exchange(urgency_, urgency) != urgency) set_timer(context_.scheduler.now());
+  const Urgency before = std::exchange(urgency_, urgency);
+  if (before == urgency) return;
+  if (!before.awaited && urgency.awaited && context_.has_regions) tell_neighbours_of_viewer();
+  set_timer(context_.scheduler.now());
+}
+
+// They took the request for a prefetch, and would be as patient. Asking for a byte leaves that request alone.
+void HedgedFetch::tell_neighbours_of_viewer() {
+  if (ref_.located.object.size == 0) return;
+  for (Attempt& attempt : attempts_) {
+    if (attempt.source.tier != Tier::kNeighbour || !attempt.request || attempt.request->head_at) continue;
+    const FillOptions options{.range = ByteRange{0, 1}, .peek = attempt.source.peek, .first_try = true};
+    attempt.request->reminder = context_.transport.send(
+        attempt.source.address, {.target = ShieldFill::target(ref_, options), .timeout = kLongestCacheSilence},
+        [](const Result<http::Response>&) {});
+  }
 }
 
 // The live end goes before rewinds, sessions that can be lowered before the others, and what a player waits
@@ -310,8 +325,9 @@ void HedgedFetch::advance() {
     if (attempt.request && attempt.request->range &&
         context_.stalls.running_since(attempt.request->progress.last_heard) > kCongestedTimeout)
       context_.links.note_silence(attempt.source.address, now);
+    // A shield that has answered one check may stop before it answers the request.
     if (attempt.request && now >= context_.links.last_heard(attempt.source.address) + check_after() &&
-        now >= attempt.request->sent + check_after() && !std::exchange(attempt.request->is_checked, true))
+        now >= attempt.request->sent + check_after() && (!std::exchange(attempt.request->is_checked, true) || is_urgent_across_regions()))
       context_.health.check(attempt.source.address);
     ask_again_if_lost(attempt, now);
     if (now < gone_at(attempt, now)) continue;
@@ -444,7 +460,8 @@ void HedgedFetch::set_timer(Instant now) {
     wake = std::min(wake, gone_at(attempt, now));
     if (const Instant due = next_piece_due(attempt, now); due > now) wake = std::min(wake, due);
   }
-  wake = std::clamp(wake, now, now + check_after());
+  const bool looks_often = ref_.live() && is_urgent_across_regions();
+  wake = std::clamp(wake, now, now + check_after() / (looks_often ? 4 : 1));
   timer_ = context_.scheduler.after(wake - now, [this, wake] {
     const Duration stall = context_.scheduler.now() - wake;
     // After a stall of its own, a reply may lie unread in its socket.
@@ -466,17 +483,19 @@ bool HedgedFetch::is_raced(const Attempt& attempt) const {
 // With regions a timeout allows for several long trips. A shield that waits for those answers its checks.
 bool HedgedFetch::has_stopped(const Attempt& attempt) const {
   const Duration distance = attempt.source.tier == Tier::kOtherRegion ? context_.regions_distance : 0s;
-  return is_awaited_across_regions() &&
+  return is_urgent_across_regions() &&
          context_.health.is_late(attempt.source.address, kCheckIsLateAfter + distance);
 }
 
-bool HedgedFetch::is_awaited_across_regions() const {
-  return urgency_.awaited && context_.has_regions;
+// A shield is not told when a viewer begins to wait for a prefetch, and has few peers to check.
+bool HedgedFetch::is_urgent_across_regions() const {
+  if (urgency_.awaited) return context_.has_regions;
+  return ref_.live() && std::ranges::count(route_, Tier::kOtherRegion, &Source::tier) > 0;
 }
 
 // A viewer's wait may have to cover this at each tier, and the long trips too.
 Duration HedgedFetch::check_after() const {
-  return is_awaited_across_regions() ? kCheckIsLateAfter : kCheckAfter;
+  return is_urgent_across_regions() ? kCheckIsLateAfter : kCheckAfter;
 }
 
 Duration HedgedFetch::timeout_with(const Attempt& attempt) const {

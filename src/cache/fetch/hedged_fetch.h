@@ -66,6 +66,7 @@ class HedgedFetch {
     bool held = false;        // The source has said that it has yet to get the object.
     bool is_checked = false;  // Its delay has led to a health check.
     Handle call;
+    Handle reminder;
   };
   // All that is asked of one source.
   struct Attempt {
@@ -83,6 +84,7 @@ class HedgedFetch {
   void ask_next_source(Instant now);
   void ask(Attempt& attempt, std::optional<ByteRange> range, Instant now);
   void send(Attempt& attempt);
+  void tell_neighbours_of_viewer();
   void on_progress(Attempt& attempt, std::size_t received);
   void on_response(Attempt& attempt, const Result<http::Response>& response);
   void time_transfer(const Attempt& attempt, const http::Response& response, Instant now);
@@ -106,7 +108,7 @@ class HedgedFetch {
   bool is_unanswered(Instant now) const;
   bool is_only_way_left(const Source& source, Instant now) const;
   bool is_from_shields(Instant now) const;
-  bool is_awaited_across_regions() const;
+  bool is_urgent_across_regions() const;
   bool is_raced(const Attempt& attempt) const;
   bool has_stopped(const Attempt& attempt) const;
   Duration check_after() const;
