@@ -38,6 +38,9 @@ struct FillPolicy {
   // Waiters sit through failed hedged fetches for this long. If zero, they are refused during the pause too.
   Duration keep_trying{};
   std::size_t rewind_places = 0;  // With a parent that is near. A distant one gets more.
+  // While no link is full. Places cap the rate at their number over a fetch's time, which a busy parent
+  // stretches just when the rate is needed. So these are many, and only small segments can fill them.
+  std::size_t small_rewind_places = 0;
 };
 
 class Filler {
