@@ -225,6 +225,80 @@ TEST(OriginBound, IsOneWhenAHealthyOriginIsSlowForOnce) {
                      /*today=*/testing::Le(4));
 }
 
+TEST(OriginBound, IsOneWhenShieldsPauseForLessThanMakesThemFaulty) {
+  constexpr timeline::TrackId kTracks = 48;
+  std::ptrdiff_t fetched_twice = 0;
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    Tree tree(seed, 6, 2, kTracks);
+    tree.world.run_for(2s);
+    std::vector<ObjectRef> published;
+    for (int step = 0; step < 600; ++step, tree.world.run_for(40ms)) {
+      published.push_back(tree.broadcast.publish(step % kTracks, 1000 + seed));
+      // Three at a time, for 240 ms of every 600.
+      for (const int nth : {0, 1, 3}) {
+        sim::Host& host = tree.shields[(step / 15 + nth) % 6].host;
+        if (step % 15 == 0) host.pause();
+        if (step % 15 == 6) host.resume();
+      }
+    }
+    fetched_twice +=
+        std::ranges::count_if(published, [&](const ObjectRef& ref) { return tree.origin_fetches(ref) > 1; });
+  }
+  EXPECT_KNOWN_ISSUE("pauses-pass-for-full-links", fetched_twice, /*wanted=*/0, /*today=*/testing::Le(20));
+}
+
+TEST(OriginBound, IsOneForASegmentOfOnePart) {
+  Tree tree(1, 2, 1);
+  tree.edges.front().has_viewers = false;
+  const auto commit = [&](decltype(timeline::Change::what) what, Duration later = {}) {
+    tree.broadcast.commit({{"in-parts", std::move(what)}}, later);
+    tree.world.run_for(later);
+  };
+  const auto object_of = [&](timeline::Number number) {
+    const Bytes bytes(fmt::format("segment {}", number));
+    tree.broadcast.bodies[Digest::of(bytes.view())] = bytes;
+    return timeline::Object{Digest::of(bytes.view()), static_cast<std::uint32_t>(bytes.size()), {}, 0b011};
+  };
+  commit(timeline::OpenEvent{{.part_target = 550ms}});
+  commit(timeline::AddTrack{0, 0});
+  commit(timeline::AddSegment{0, 0, object_of(0), 2s}, 2s);
+  const timeline::Object only_part = object_of(1);
+  commit(timeline::AddPart{0, 1, 0, {only_part, only_part.digest, 500ms, true}}, 500ms);
+  commit(timeline::AddSegment{0, 1, only_part, 500ms}, 500ms);
+  for (timeline::Number number = 2; number < 20; ++number)
+    commit(timeline::AddSegment{0, number, object_of(number), 2s}, 2s);
+
+  const timeline::State& state = tree.broadcast.state();
+  const ObjectRef segment = ObjectRef::find(state, "in-parts", state.channel("in-parts")->newest().id,
+                                            timeline::ObjectName::of(0, 1, only_part))
+                                .value();
+  EXPECT_TRUE(is_served(tree, tree.edges.front(), segment, 1s));
+  EXPECT_EQ(tree.origin_fetches(segment), 1);
+}
+
+TEST(OriginBound, DoesNotGrowWhileALostRegionsOriginLacksTheNewestSegment) {
+  Tree tree(1, 6, 3, 1, false, 3);
+  tree.world.run_for(2s);
+  for (Parent& origin : tree.origins) origin.corrupt = true;
+  const ObjectRef ref = tree.broadcast.publish();
+  tree.world.run_for(100ms);
+  for (const auto& [inside, here] : tree.region_of) {
+    for (const auto& [outside, there] : tree.region_of) {
+      if (here == "region-0" && there != here)
+        tree.world.cut_both_ways(*tree.world.find_host(inside), *tree.world.find_host(outside));
+    }
+  }
+  tree.world.run_for(3s);
+  const int at_first = tree.origins[0].fetches[ref.digest()];
+  tree.world.run_for(15s);
+  EXPECT_LE(tree.origins[0].fetches[ref.digest()], std::max(at_first, 4));
+
+  for (Parent& origin : tree.origins) origin.corrupt = false;
+  tree.world.heal();
+  tree.world.run_for(2s);
+  EXPECT_TRUE(is_served(tree, tree.edges.front(), ref, 4s));
+}
+
 TEST(Rewinds, TheDistanceBetweenRegionsDoesNotLimitTheirRate) {
   Tree tree(1, 6, 12, 1, false, 3);
   const std::vector<ObjectRef> old = publish_history(tree, 384, 1000);

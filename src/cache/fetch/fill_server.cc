@@ -124,7 +124,9 @@ void FillServer::fetch(HeldId id, const std::optional<ObjectRef>& ref) {
     // What does not fit in memory goes whole, or each piece would cost a fetch.
     answer(id, with_body(*body, filler_.stored(ref) ? options.range : std::nullopt, asker->responder));
   };
-  filler_.get(*ref, done, {!options.prefetch, !options.first_try},
+  // The live end may be listed where a cut has kept its bytes from coming, and then no try can succeed.
+  const bool insists = !options.first_try && !(ref->live() && owner_.cut_off());
+  filler_.get(*ref, done, {!options.prefetch, insists},
               [this, id] { return request_of(id) != nullptr; });
 }
 

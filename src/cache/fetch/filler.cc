@@ -73,6 +73,9 @@ void Filler::get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, 
 void Filler::prefetch(const ObjectRef& ref, Done done) {
   auto held = stored(ref);
   if (!held) return join(ref, {std::move(done)}, {.awaited = false});
+  // A segment of one part has that part's checksum, and parts are not kept.
+  if (!ref.located.is_part && should_keep_(ref.digest()) && store_.keep_spare(ref.digest()) && disk_)
+    disk_->put(*held, Listing::of(ref));
   if (done) done(*std::move(held));
 }
 

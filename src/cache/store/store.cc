@@ -46,6 +46,11 @@ void Store::put(const VerifiedBody& body, Use use, bool spare) {
   touch(item, use);
 }
 
+bool Store::keep_spare(const Digest& digest) {
+  const auto found = index_.find(digest);
+  return found != index_.end() && std::exchange(found->second->spare, false);
+}
+
 void Store::set_limit(std::uint64_t limit) {
   limit_ = limit;
   evict_old(0);

@@ -39,6 +39,8 @@ class Store {
   std::optional<VerifiedBody> find(const Digest& digest, Use use);
   // Does nothing if there is no room. A `spare` copy is dropped when it leaves the live end.
   void put(const VerifiedBody& body, Use use, bool spare = false);
+  // Lets a spare copy stay. False if there is none.
+  bool keep_spare(const Digest& digest);
 
   void set_limit(std::uint64_t limit);
   // Evicts one body that is not of the live end. False if there is none.
