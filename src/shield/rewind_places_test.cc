@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cache/tree.h"
+#include "support/known_issue.h"
 
 namespace tidewave::cache {
 namespace {
@@ -24,26 +25,38 @@ TEST(RewindPlaces, TwoShieldsThatAreAskedForEachOthersSegmentsDoNotWaitForEachOt
   EXPECT_EQ(served, kAsked);
 }
 
-TEST(RewindPlaces, ABusyOriginDoesNotCapTheRateOfSmallSegments) {
-  constexpr int kAsked = 1000;
+// Until a shield has asked for so many small segments, once the origins have become slower to answer.
+Duration time_to_ask_for(timeline::Number count, Duration delay) {
   Tree tree(1, 1, 1);
-  for (int count = 0; count < kAsked + 10; ++count) tree.broadcast.publish();
+  for (timeline::Number number = 0; number < count + 10; ++number) tree.broadcast.publish();
   tree.broadcast.commit({}, 10s);
-  tree.restart(tree.shields.front());
+  Tree::ShieldNode& shield = tree.shields.front();
+  tree.restart(shield);
   tree.world.run_for(2s);
-  // Its quickest round trips are still short.
-  for (Parent& origin : tree.origins) tree.world.link(origin.host, tree.shields.front().host).delay = 100ms;
-  int served = 0;
+  for (Parent& origin : tree.origins) tree.world.link(origin.host, shield.host).delay = delay;
   std::vector<Handle> calls;
-  for (timeline::Number number = 0; number < kAsked; ++number) {
-    const ObjectRef ref = tree.broadcast.ref(0, number);
-    calls.push_back(tree.edges.front().host.send({tree.shields.front().host.name(), 80}, {.target = ShieldFill::target(ref)},
-                                 [](const Result<http::Response>&) {}));
+  calls.reserve(count);
+  for (timeline::Number number = 0; number < count; ++number) {
+    calls.push_back(tree.edges.front().host.send({shield.host.name(), 80},
+                                                 {.target = ShieldFill::target(tree.broadcast.ref(0, number))},
+                                                 [](const Result<http::Response>&) {}));
   }
-  tree.world.run_for(900ms);
-  for (timeline::Number number = 0; number < kAsked; ++number)
-    served += tree.origin_fetches(tree.broadcast.ref(0, number));
-  EXPECT_EQ(served, kAsked);
+  const Duration began = tree.world.elapsed();
+  for (timeline::Number number = 0; number < count; ++number) {
+    const ObjectRef ref = tree.broadcast.ref(0, number);
+    if (!tree.world.run_until([&] { return tree.origin_fetches(ref) > 0; }, 10s)) return 1h;
+  }
+  return tree.world.elapsed() - began;
+}
+
+TEST(RewindPlaces, ABusyOriginDoesNotHoldSmallSegmentsToAFewAtATime) {
+  EXPECT_LT(time_to_ask_for(1000, 100ms) / 1ms, 900);
+}
+
+// Each of them needs a segment every 2 s.
+TEST(RewindPlaces, ThousandsWhoSeekAtOnceAreKeptUpWithOnBusyMachines) {
+  EXPECT_KNOWN_ISSUE("cold-seeks-stall", time_to_ask_for(2400, 150ms) / 1ms, /*wanted=*/testing::Le(2000),
+                     /*today=*/testing::Le(3200));
 }
 
 }  // namespace

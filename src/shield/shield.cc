@@ -11,8 +11,11 @@ namespace {
 
 // A shield's hedge costs an origin fetch, so it waits for as long as it can: a segment is to be listed and
 // fetched within a second.
-constexpr cache::FillPolicy kPolicy{
-    .timeout = 300ms, .prefetch_timeout = 300ms, .pause = 500ms, .rewind_places = 8, .small_rewind_places = 128};
+constexpr cache::FillPolicy kPolicy{.timeout = 300ms,
+                                    .prefetch_timeout = 300ms,
+                                    .pause = 500ms,
+                                    .rewind_places = 8,
+                                    .small_rewind_places = 128};
 // A shield that catches up does not prefetch what the edges have long had.
 constexpr Duration kPrefetchHorizon = 2s;
 // The edges go first. If a link has just become narrow, the second copy then meets their queue, and stays

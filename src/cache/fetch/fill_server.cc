@@ -126,8 +126,7 @@ void FillServer::fetch(HeldId id, const std::optional<ObjectRef>& ref) {
   };
   // The live end may be listed where a cut has kept its bytes from coming, and then no try can succeed.
   const bool insists = !options.first_try && !(ref->live() && owner_.cut_off());
-  filler_.get(*ref, done, {!options.prefetch, insists},
-              [this, id] { return request_of(id) != nullptr; });
+  filler_.get(*ref, done, {!options.prefetch, insists}, [this, id] { return request_of(id) != nullptr; });
 }
 
 void FillServer::answer(HeldId id, http::Response response) {

@@ -58,7 +58,8 @@ bool Filler::has_rewind_place(Queue queue) const {
 bool Filler::uplink_takes_more_than(std::size_t rewinds, std::uint64_t bytes) const {
   const Duration round_trip = std::max(
       {context_.links.usual_round_trip().value_or(0s), context_.origins_distance, context_.regions_distance});
-  if (context_.congested(context_.scheduler.now())) return rewinds < policy_.rewind_places && bytes < kRewindBytes;
+  if (context_.congested(context_.scheduler.now()))
+    return rewinds < policy_.rewind_places && bytes < kRewindBytes;
   const std::size_t shares = std::min<std::size_t>(1 + round_trip / kRewindRoundTrip, kMostRewindShares);
   return rewinds < std::max(shares * policy_.rewind_places, policy_.small_rewind_places) &&
          bytes < shares * kRewindBytes;

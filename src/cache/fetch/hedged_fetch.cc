@@ -67,7 +67,8 @@ void HedgedFetch::tell_neighbours_of_viewer() {
     if (attempt.source.tier != Tier::kNeighbour || !attempt.request || attempt.request->head_at) continue;
     const FillOptions options{.range = ByteRange{0, 1}, .peek = attempt.source.peek, .first_try = true};
     attempt.request->reminder = context_.transport.send(
-        attempt.source.address, {.target = ShieldFill::target(ref_, options), .timeout = kLongestCacheSilence},
+        attempt.source.address,
+        {.target = ShieldFill::target(ref_, options), .timeout = kLongestCacheSilence},
         [](const Result<http::Response>&) {});
   }
 }
@@ -327,7 +328,8 @@ void HedgedFetch::advance() {
       context_.links.note_silence(attempt.source.address, now);
     // A shield that has answered one check may stop before it answers the request.
     if (attempt.request && now >= context_.links.last_heard(attempt.source.address) + check_after() &&
-        now >= attempt.request->sent + check_after() && (!std::exchange(attempt.request->is_checked, true) || is_urgent_across_regions()))
+        now >= attempt.request->sent + check_after() &&
+        (!std::exchange(attempt.request->is_checked, true) || is_urgent_across_regions()))
       context_.health.check(attempt.source.address);
     ask_again_if_lost(attempt, now);
     if (now < gone_at(attempt, now)) continue;

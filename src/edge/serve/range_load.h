@@ -1,5 +1,5 @@
-// How much of one loop's writer the playlists for ranges of time take. Each range has a text of its own, which
-// is written again for every segment. Belongs to one loop, and reads no clock.
+// How much of one loop's writer the playlists for ranges of time take. Each range has a text of its own,
+// which is written again for every segment. Belongs to one loop, and reads no clock.
 #pragma once
 
 #include <algorithm>

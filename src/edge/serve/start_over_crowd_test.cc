@@ -1,4 +1,5 @@
-// Each viewer who starts over at a time of its own needs a playlist of its own, which takes 5 ms to write here.
+// Each viewer who starts over at a time of its own needs a playlist of its own, which takes 5 ms to write
+// here.
 #include "edge/edge_fixture.h"
 
 namespace tidewave::edge {

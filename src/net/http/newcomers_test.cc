@@ -185,6 +185,22 @@ TEST_F(Newcomers, GoNewestFirstLikewiseOnAPortThatTellsNoneApart) {
   EXPECT_LT(greeted_before_a_latecomer(options.limits.handshake_wait, false), kCrowd / 4);
 }
 
+TEST_F(Newcomers, AreAcceptedLittleFasterThanGreetedOnceHandshakesAreOverdue) {
+  options.is_newcomer = nullptr;
+  options.limits.handshake_wait = 0s;
+  start_tls();
+  std::vector<SecureClient*> crowd(kCrowd);
+  for (SecureClient*& client : crowd) client = &greet(nullptr);
+  const auto greeted = [&] {
+    return std::ranges::count_if(crowd, [](const SecureClient* client) { return has_heard(*client); });
+  };
+  ASSERT_TRUE(eventually([&] { return greeted() > 0; }));
+  for (int i = 0; i < kCrowd; ++i) crowd.push_back(&greet(nullptr));
+  ASSERT_TRUE(eventually([&] { return greeted() >= 10; }));
+  EXPECT_LT(server->stats().accepted, kCrowd + kCrowd / 2);
+  for (SecureClient* client : crowd) EXPECT_EQ(client->ask(get("/")).status, 200);
+}
+
 TEST_F(Newcomers, WhoLeaveTheQueueForHandshakesAreClosedOutOfTurn) {
   options.is_newcomer = nullptr;
   options.limits.handshake_wait = 1h;

@@ -63,6 +63,10 @@ std::size_t EpollServer::count_queued() const {
 // Says whether to go on at once. With no descriptor to spare, a later round or sweep tries again.
 bool EpollServer::accept_some(Instant end) {
   const double allowed = connections_allowed();
+  // Accepting those who will never be greeted would take the time for those who could be. The excess then
+  // stays in the listen queue, which shortens.
+  handshakes_are_overdue_ &= !handshakes_.empty();
+  const int most = handshakes_are_overdue_ ? 1 : kAcceptsPerRound;
   int accepted = 0;
   do {
     const double use = service_.options.use_reserve ? 0 : connections_in_process / allowed;
@@ -83,7 +87,7 @@ bool EpollServer::accept_some(Instant end) {
       if (!may_accept_) listen_queue_.note(accepted, 0, loop_.now());
       return false;
     }
-  } while (++accepted < kAcceptsPerRound && loop_.now() < end);
+  } while (++accepted < most && loop_.now() < end);
   listen_queue_.note(accepted, count_queued(), loop_.now());
   size_listen_queue();
   return true;

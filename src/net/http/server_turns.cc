@@ -217,8 +217,9 @@ EpollServer::Turn EpollServer::turn_of(const Connection& connection) const {
 // allow.
 void EpollServer::advance_handshake() {
   const Connection& oldest = handshakes_.front();
-  if (!oldest.handshake_begun() &&
-      loop_.now() - oldest.awaited_since >= service_.options.limits.handshake_wait)
+  if (!oldest.handshake_begun())
+    handshakes_are_overdue_ = loop_.now() - oldest.awaited_since >= service_.options.limits.handshake_wait;
+  if (!oldest.handshake_begun() && handshakes_are_overdue_)
     handshakes_.splice(handshakes_.begin(), handshakes_, std::prev(handshakes_.end()));
   advance_first(handshakes_);
 }
