@@ -39,9 +39,11 @@ Every developer, tester and reviewer that an entry names is a model.
 - [`rekey` left certificates valid](certificates-not-revoked.md)
 - [A change was decided twice after a snapshot](change-made-twice.md)
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
+- [A crowd of cold rewinds collapsed, and never drained](cold-rewinds-collapse.md)
 - [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
 - [`apply` took files that stopped viewers, and refused some that were needed](files-that-stop-viewers.md)
 - [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
+- [An idle edge became nearly everybody's backup, and was overrun](idle-edge-draws-all.md)
 - [An origin whose folder was emptied under it never started again](journal-emptied-under-its-origin.md)
 - [A takeover did not wait for pictures that push still held](late-pictures-at-a-takeover.md)
 - [A limit on a file's size, or on tasks, ended an edge](limits-that-ended-an-edge.md)
@@ -49,17 +51,20 @@ Every developer, tester and reviewer that an entry names is a model.
 - [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
 - [Pictures that paused for over 30 s were listed twice over](long-still-listed-twice.md)
 - [One lost key frame ended lowering for the rest of the event](lost-key-frame-ends-lowering.md)
+- [A lost region asked its own origin again and again](lost-region-asks-its-origin-again.md)
 - [Push's mending made faults of its own, and missed holes](mending-made-faults.md)
 - [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
 - [Host names that the system's resolver found were not found](names-that-c-ares-missed.md)
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
+- [Keepers dropped a segment of one part after 20 s](one-part-segment-is-not-kept.md)
 - [A start ahead of live, with no end, overflowed a sum](open-ended-clip-overflows.md)
 - [Commands brought old keys, certificates and files back](old-keys-came-back.md)
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
 - [A misspelt table left a paid channel free, and tokens travelled in the clear](paid-channels-were-open.md)
 - [Parts were not counted towards `max_buffered`](parts-outgrow-the-buffer.md)
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
+- [Short pauses of several shields pass for full links](pauses-pass-for-full-links.md)
 - [A test let GStreamer's old `playbin` hang, in about one run of 80](playbin-hangs-in-a-test.md)
 - [No origin opened a journal of 0.3.0 in which an encoder had restarted](retired-tag-used-again.md)
 - [Locked encoders were joined by dates that only happened to fit their cuts](locked-by-the-wrong-clock.md)
@@ -297,6 +302,8 @@ Every developer, tester and reviewer that an entry names is a model.
 - [One slow reader held a restarting edge's viewers up for a second](slow-readers-hold-a-restart.md)
 - [With several loops, separate sound counted as a second viewer](sound-counts-as-a-viewer.md)
 - [After a cut that outlasted the spool, a rendition lost all that push still held](spool-lost-after-a-long-cut.md)
+- [Viewers who started over at different times stalled each other](start-over-playlists.md)
+- [Steering brought a CDN's viewers home in a herd](steered-home-in-a-herd.md)
 - [A stopping edge missed new connections](stop-misses-new-connections.md)
 - [An origin takes a lossy link for a full one](lossy-link-looks-full.md)
 - [A lossy relay kept its cell waiting](lossy-relay-keeps-its-cell.md)

@@ -12,6 +12,19 @@
 Two other rules were considered, and not built. Always taking the newest first would make the first viewers of a failed edge wait longest, in a burst that could have been served in time.
 Closing those who have waited a second would fail a browser, which waits far longer, and would bring the others' retries sooner.
 
-**Tests.** `Newcomers.WithTicketsGoNewestFirstOnceTheOldestMayBeAboutToLeave`, and the two tests after it. All three failed before.
+**That held only at 1.5 times.** At three times the capacity, each client's retries made accepting and closing cost more than all the time there was: a round accepted up to 128 connections, and made one step of one handshake.
+So while handshakes are overdue, a round now accepts one. The kernel drops the excess once the listen queue has shortened.
+
+| One run each, on a share of a core | Capacity | Offered | Answers a second |
+|---|---|---|---|
+| Router, newest first | 689 | 1,034 | 556 |
+| Edge with tickets, newest first | 696 | 1,044 | 600 |
+| Router, newest first | 436 | 1,308 | 60 |
+| Router, also accepting slowly | 433 | 1,299 | 275 |
+
+The last had recovered 5 s after the arrivals fell to half of its capacity. The aim was 80% of the capacity, and it kept 64%.
+An edge still accepts clients without a ticket as fast as they come, because only then can a viewer with one pass them. That was not run at three times.
+
+**Tests.** `Newcomers.WithTicketsGoNewestFirstOnceTheOldestMayBeAboutToLeave`, and the three tests after it. All four failed before.
 
 **Cost.** Under a lasting overload, those who were passed over wait until they give up, or for 10 s.
