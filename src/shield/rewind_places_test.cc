@@ -37,9 +37,9 @@ Duration time_to_ask_for(timeline::Number count, Duration delay) {
   std::vector<Handle> calls;
   calls.reserve(count);
   for (timeline::Number number = 0; number < count; ++number) {
-    calls.push_back(tree.edges.front().host.send({shield.host.name(), 80},
-                                                 {.target = ShieldFill::target(tree.broadcast.ref(0, number))},
-                                                 [](const Result<http::Response>&) {}));
+    calls.push_back(tree.edges.front().host.send(
+        {shield.host.name(), 80}, {.target = ShieldFill::target(tree.broadcast.ref(0, number))},
+        [](const Result<http::Response>&) {}));
   }
   const Duration began = tree.world.elapsed();
   for (timeline::Number number = 0; number < count; ++number) {
