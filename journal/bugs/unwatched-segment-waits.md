@@ -31,6 +31,8 @@ Treating every prefetch as awaited at the edges too would have been simpler. But
 | With the first fix, and repeated checks | 567 ms |
 | With all | 372 ms |
 
+Twelve small nights then kept this guard, with 378 ms at most in any step. One of them missed the guard on uploads, on a disk that other work shared.
+
 **Tests.** `Regions.NorDoesOneThatStopsAsAnUnwatchedSegmentIsPublished`, which measured 516 ms before, and `Regions.NorIfTheViewerJoinsAPrefetchThroughItsCell`.
 
 **Cost.** With regions, a fetch that a viewer waits for, or a shield's fetch of the live end, sends a health check once it has taken 50 ms. A shield has at most one open from each cache.
