@@ -48,6 +48,10 @@ std::size_t append_whole_lines(int file, std::string_view lines, int& error) {
   return whole;
 }
 
+bool remove_file(const std::string& path) {
+  return unlink(path.c_str()) == 0 || errno == ENOENT;
+}
+
 // As after a loss of power.
 bool ends_in_half_a_line(const std::string& log) {
   std::ifstream in(log, std::ios::binary);
@@ -61,6 +65,7 @@ bool ends_in_half_a_line(const std::string& log) {
 SessionFiles::Counts SessionFiles::write(const Work& work, edge::SessionLog& open, Instant now) {
   Counts counts;
   if (work.log != log_) move_beside(work, counts, now);
+  std::erase_if(stale_, remove_file);
   for (const edge::SessionRecord& record : work.finished)
     lines_ += to_json_line(record, work.edge, work.site);
   held_ += work.finished.size();
@@ -80,10 +85,11 @@ SessionFiles::Counts SessionFiles::write(const Work& work, edge::SessionLog& ope
 }
 
 void SessionFiles::move_beside(const Work& work, Counts& counts, Instant now) {
-  write_draft("");
+  if (!write_draft("")) stale_.insert({hidden_ + "draft", hidden_ + "unwritten"});
   write_count(0);
   log_ = work.log;
   hidden_.clear();
+  has_draft_ = false;
   opens_but_fails_ = false;
   const std::filesystem::path log(log_);
   std::error_code error;
@@ -91,6 +97,13 @@ void SessionFiles::move_beside(const Work& work, Counts& counts, Instant now) {
   if (std::filesystem::exists(kind) && !std::filesystem::is_regular_file(kind)) return;
 
   hidden_ = log.parent_path() / fmt::format(".{}.{}.", log.filename().string(), work.edge);
+  // What this process has left here is of records that it took along.
+  if (!visited_.insert(hidden_).second) {
+    has_draft_ = stale_.erase(hidden_ + "draft") > 0 || std::filesystem::exists(hidden_ + "draft", error);
+    stale_.erase(hidden_ + "unwritten");
+    remove_file(hidden_ + "unwritten");
+    return;
+  }
   std::string draft = config::read_file(hidden_ + "draft", kLargestDraftMib).value_or("");
   draft.resize(draft.rfind('\n') + 1);
   has_draft_ = !draft.empty();
@@ -134,10 +147,13 @@ bool SessionFiles::write_draft(std::string_view lines) {
   if (hidden_.empty() || (lines.empty() && !has_draft_)) return true;
   const std::filesystem::path draft = hidden_ + "draft";
   std::error_code error;
+  const bool had_draft = has_draft_;
   has_draft_ = std::filesystem::is_directory(draft.parent_path(), error) &&
                config::write_file(draft, lines, config::Access::kOwner) && !lines.empty();
   // It was emptied first, as that is synced, and a removal is not.
-  if (has_draft_ || unlink(draft.c_str()) == 0 || errno == ENOENT) return true;
+  if (has_draft_ || remove_file(draft)) return true;
+  // A folder that is read-only also refuses to remove what it does not have.
+  if (!had_draft && !exists(draft, error)) return true;
   has_draft_ = true;
   return false;
 }

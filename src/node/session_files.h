@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,8 @@ class SessionFiles {
   std::string log_;
   std::string hidden_;  // How both hidden files' paths begin. Empty beside a link, a pipe or a device.
   std::string lines_;   // Those of `held_`.
+  std::set<std::string> visited_;  // Each value that `hidden_` has had.
+  std::set<std::string> stale_;    // Hidden files beside an earlier log, which its disk has yet to give up.
   std::size_t held_ = 0;
   std::size_t counted_ = 0;
   std::size_t lost_earlier_ = 0;  // Stays in the count for a while, as a second crash may follow at once.

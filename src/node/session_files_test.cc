@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "config/files.h"
+#include "support/known_issue.h"
 
 namespace tidewave::node {
 namespace {
@@ -37,7 +38,7 @@ class SessionLogOnDisk : public testing::Test {
   long lines() const { return std::ranges::count(text(), '\n'); }
 
   const std::filesystem::path folder_ = testing::TempDir() + "session-files-" + std::to_string(getpid());
-  const std::string log_ = folder_ / "sessions.jsonl";
+  std::string log_ = folder_ / "sessions.jsonl";
   std::optional<edge::SessionLog> open_{std::in_place};
   SessionFiles files_;
   Instant now_;
@@ -93,6 +94,70 @@ TEST_F(SessionLogOnDisk, HalfALineDoesNotSpoilTheNextRecord) {
   serve(1);
   write(true);
   EXPECT_THAT(text(), testing::StartsWith("{\"minute\":\"19\n{\"minute\""));
+}
+
+// As in a folder that is read-only, removing the draft fails with another error than that there is none.
+TEST_F(SessionLogOnDisk, ALogIsWrittenThoughNoDraftCanBe) {
+  log_ = folder_ / std::string(250, 'n');
+  serve(1);
+  write();
+  EXPECT_EQ(write(true).written, 1);
+  EXPECT_EQ(files_.error(), "");
+  EXPECT_FALSE(files_.has_draft());
+}
+
+// A record is in a draft when its disk fails, and is then written to a log on another.
+class SessionLogThatMoves : public SessionLogOnDisk {
+ protected:
+  SessionLogThatMoves() {
+    std::filesystem::create_directory(disk_);
+    log_ = disk_ / "sessions.jsonl";
+    serve(1);
+    write();
+    std::filesystem::rename(disk_, folder_ / "away");
+  }
+
+  void move_away() {
+    log_ = folder_ / "sessions.jsonl";
+    EXPECT_EQ(write(true).written, 1);
+  }
+  void fail_every_call() { std::filesystem::create_directory_symlink(disk_, disk_); }
+  void mend() {
+    std::filesystem::remove(disk_);
+    std::filesystem::rename(folder_ / "away", disk_);
+  }
+  SessionFiles::Counts move_back() {
+    log_ = disk_ / "sessions.jsonl";
+    return write();
+  }
+
+  const std::filesystem::path disk_ = folder_ / "disk";
+};
+
+TEST_F(SessionLogThatMoves, BackToADiskThatWasUnmountedRepeatsNoRecord) {
+  move_away();
+  mend();
+  EXPECT_EQ(move_back().dropped, 0);
+  EXPECT_EQ(crash().dropped, 0);
+  EXPECT_EQ(lines(), 0);
+}
+
+TEST_F(SessionLogThatMoves, HasItsOldDraftRemovedOnceThatDiskIsMended) {
+  fail_every_call();
+  move_away();
+  mend();
+  write();
+  crash();
+  EXPECT_EQ(move_back().dropped, 0);
+  EXPECT_EQ(lines(), 0);
+}
+
+TEST_F(SessionLogThatMoves, BackAfterTheEdgeHasEndedBesideTheFailedDisk) {
+  fail_every_call();
+  move_away();
+  crash();
+  mend();
+  EXPECT_KNOWN_ISSUE("draft-on-a-failed-disk", move_back().written, /*wanted=*/0, /*today=*/1);
 }
 
 }  // namespace
