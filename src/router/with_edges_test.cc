@@ -404,6 +404,15 @@ TEST_F(QueueBesideACdn, IsNotPassedByThoseWhoAreSentOnForTheCdn) {
   }
 }
 
+TEST_F(QueueBesideACdn, IsNotPassedByOneWhoKeepsOnlyTheGrantOfItsRedirect) {
+  start_full();
+  for (int waiting = 0; waiting < 4; ++waiting) ask_router(1, "queue=new", "/live/match/rewind.m3u8");
+  open(3, 2);
+  world.run_for(1s);
+  const std::string url(ask_router(1, "").header("Location"));
+  EXPECT_THAT(ask_edge(1, 3, url.substr(url.find("grant="))).body.view(), testing::HasSubstr("?cdn="));
+}
+
 TEST_F(QueueBesideACdn, AStrangerAtAnExclusiveSiteGetsTheCdnToo) {
   settings_of(2).exclusive = true;
   start_reserved();

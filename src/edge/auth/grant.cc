@@ -8,6 +8,7 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::size_t kHopSize = 8;
+constexpr std::string_view kForCdnMark = "o";  // No digit of a hop.
 
 std::int64_t seconds_of(WallTime time) {
   return time.time_since_epoch() / 1s;
@@ -35,8 +36,9 @@ Hops read_hops(std::string_view text) {
 std::string Grants::write(std::string_view channel, const Grant& grant, WallTime now) const {
   const std::string terms = fmt::format(FMT_COMPILE("{:d}{:x}"), grant.has_access,
                                         seconds_of(std::min(now + kLifetime, grant.expires)));
-  const std::string claims = fmt::format(FMT_COMPILE("{}.{}.{}"), write_hops(grant.hops),
-                                         sealer_.seal(terms, grant.access_token), terms);
+  const std::string claims =
+      fmt::format(FMT_COMPILE("{}{}.{}.{}"), write_hops(grant.hops), grant.is_for_cdn ? kForCdnMark : "",
+                  sealer_.seal(terms, grant.access_token), terms);
   return claims + signer_.sign(channel, claims);
 }
 
@@ -46,14 +48,18 @@ Grant Grants::read(std::string_view channel, std::string_view text, std::optiona
   std::string_view claims = text.substr(0, text.size() - Signer::kSignatureSize);
   if (!signer_.verifies(channel, claims, text.substr(claims.size()))) return grant;
 
-  take_until(claims, '.');
+  const bool is_for_cdn = take_until(claims, '.').ends_with(kForCdnMark);
   const std::string_view sealed = take_until(claims, '.');
   std::optional<std::string> token = sealer_.open(claims, sealed);
   if (!token || claims.empty()) return grant;
   const std::int64_t expires = parse_number<std::int64_t>(claims.substr(1), 16).value_or(0);
   if (now && expires <= seconds_of(*now)) return grant;
-  return {std::move(grant.hops), true, claims.front() == '1', std::move(*token),
-          WallTime(std::chrono::seconds(expires))};
+  return {std::move(grant.hops),
+          true,
+          claims.front() == '1',
+          std::move(*token),
+          WallTime(std::chrono::seconds(expires)),
+          is_for_cdn};
 }
 
 }  // namespace tidewave::edge

@@ -36,12 +36,13 @@ struct Grant {
   bool has_access = false;             // The newcomer has shown an access token.
   std::string access_token;            // Empty if the URL has it anyway.
   WallTime expires = WallTime::max();  // No later than the token or grant that it stands for.
+  bool is_for_cdn = false;             // It was sent on for want of a place, so that it gets an overflow CDN.
 
   bool operator==(const Grant&) const = default;
 };
 
-// A grant is "<hops>.<access token>.<flag><expiry><signature>", in hex but for the encrypted token. The
-// signature also covers the channel. Belongs to one thread.
+// A grant is "<hops>.<access token>.<flag><expiry><signature>", in hex but for the encrypted token. A letter
+// after the hops marks one for a CDN. The signature also covers the channel. Belongs to one thread.
 class Grants {
  public:
   static constexpr Duration kLifetime = 60s;

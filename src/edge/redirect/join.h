@@ -39,7 +39,6 @@ struct Join {
   bool renews = false;             // That session has ended, and its player goes on with the same URLs.
   std::optional<Session> renewed;  // That session, once its token has been checked.
   overload::SessionTable::Outcome left = overload::SessionTable::Outcome::kNoPlace;
-  bool is_for_cdn = false;         // It was sent here for want of a place, so that it gets an overflow CDN.
   bool may_suit_cdn = false;       // As far as its request tells.
   std::optional<Instant> turn_at;  // Once it has been told to wait.
   bool has_turn = false;           // At that time, and not only another try.
@@ -50,7 +49,7 @@ struct Join {
 
   bool has_left_a_place() const { return left != overload::SessionTable::Outcome::kNoPlace; }
   bool keeps_its_place() const { return left == overload::SessionTable::Outcome::kKept; }
-  bool has_passed_a_queue() const { return grant.is_valid && !is_for_cdn; }
+  bool has_passed_a_queue() const { return grant.is_valid && !grant.is_for_cdn; }
   // All others rank alike, and take their turns as they come.
   bool has_rank() const { return (place.was_brought || (claims && claims->tier > 0)) && !place.is_left_out; }
 };

@@ -23,7 +23,6 @@ const metrics::CounterDef kEvacuated{
 
 constexpr std::string_view kGrant = "grant";
 constexpr std::string_view kVia = "via";
-constexpr std::string_view kForCdn = "overflow";
 // A turn can add a second. ExoPlayer, the least patient, gives a master playlist 8 s.
 constexpr Duration kLongestWait = 6s;
 // Players leave a silent connection after 2 s. Whoever has waited for room here has had that much of its
@@ -157,8 +156,7 @@ Join Redirector::read_unchecked_join(const http::Request& request, std::string_v
             .read_at = loop_.now(),
             .place = queue_.read_place(request, channel),
             .leaves = request.decoded_query("leaves").value_or(""),
-            .renews = has_flag(request, "renews"),
-            .is_for_cdn = has_flag(request, kForCdn)};
+            .renews = has_flag(request, "renews")};
   const Route route = parse_route(request.path());
   join.may_suit_cdn = !route.rewind && !route.is_dash && !has_flag(request, "start") && !join.stays;
   // A grant may seem old because its writer's clock is slow. Its token has an expiry of its own.
@@ -335,7 +333,7 @@ std::optional<http::Response> Redirector::send_to_overflow(Join& join) {
   const auto to = dispatcher.host_of(dispatcher.site_for(join.client),
                                      guest(loop_.random(), join.channel, join.approach));
   if (!to) return std::nullopt;
-  if (!join.is_for_cdn) (join.target += kForCdn) += '&';
+  join.grant.is_for_cdn = true;
   return send_newcomer(join, *to);
 }
 
