@@ -138,6 +138,8 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Numbers that were far apart overflowed a time](distant-numbers-overflow.md)
 - [A copy that had diverged was listed if it came first](diverged-copy-listed-first.md)
 - [One downloader stalled start-over viewers and the watch page](downloader-stalls-start-over.md)
+- [A draft on a failed disk had its records billed twice (partly open)](draft-on-a-failed-disk.md)
+- [The session log's draft stopped the log in a read-only folder](draft-stops-the-session-log.md)
 - [`drain` ended playback on one machine, and did nothing to a router](drain-ends-playback.md)
 - [`drain` took the edges' only shield if the operator could not reach it](drain-of-an-unheard-shield.md)
 - [Audio and video drifted apart at each restart or takeover](drift-over-restarts.md)
