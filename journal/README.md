@@ -50,6 +50,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [The time of day is decided at ingest](air-time.md)
 - [Lost sound becomes silence](silence.md)
 - [Sound and pictures whose clocks have parted](parted-clocks.md)
+- [When an end marker is obeyed](vouched-ends.md)
 - [Feeds are damaged before real packagers](damaged-feeds.md)
 - [The random packager](random-packager.md)
 - [Ingest no longer guesses who sent a file](ingest-no-inference.md)

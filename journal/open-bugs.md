@@ -59,7 +59,7 @@ Each name links to its test. Rates are from simulation unless a row says otherwi
 | [`dead-edge-counts-too-long`](../src/overload/routing/places_test.cc) | **Known issue.** Newcomers are sent to a dead edge for up to 1.15 s, where the aim is 1 s. From another site that has just become full, it can be 2 s. [Why](bugs/redirects-to-a-dead-edge.md#what-is-left). |
 | [`cut-off-router-guesses`](../src/router/router_test.cc) | **Known issue.** A router that reaches no shield and no live edge also sends newcomers to an edge that has hung or gone silent meanwhile. [It could only refuse everybody instead](bugs/cut-off-router-guesses.md). |
 | [`slow-when-full`](../tests/sim/load/known_issues_test.cc) | **Known issue.** Where a link or processor is overloaded, a new segment takes up to about 2 s to reach viewers, where the aim is 1 s. Beside [greedy downloads](bugs/waits-beside-downloads.md), fetching one can take about 1 s, and rarely 2 s (once 3.6), where the aim is 0.5 s. |
-| [`backups-end-is-late`](../src/ingest/sequencer/sources_test.cc) | **Known issue.** If the source on air dies with no end marker just before one that stands by sends its own, the event ends after 30 s and not 4. [It may only be late](bugs/end-of-a-backup-that-stands-by.md). |
+| [`backups-end-is-late`](../src/ingest/sequencer/sources_test.cc) | **Known issue.** If the source on air dies with no end marker just before one that stands by sends its own, the event ends after 30 s and not 4, or [after ten minutes](vouched-ends.md) with several `sources`, if push does not vouch for the marker. [It may only be late](bugs/end-of-a-backup-that-stands-by.md). |
 | [`slow-start`](../tests/known_issues/guards.test.mjs) | **Known issue.** On home links a newcomer's first two segments of the top rendition take about 0.6 s, and not under 0.5. [TCP needs 0.49 s](home-edge.md) for them with no loss. |
 | [`packager-moves-late`](../tools/rehearse/publishing_test.cc) | **Known issue.** A packager that sends to one origin, and leaves it after 0.6 s of silence, needs nearly the whole 1 s for that segment, and more on busy cores. Its renditions can then be published that far apart. With origins 70 ms apart it needed 2 to 5 s, and now 1 to 2. Between near origins it has stopped showing: three runs took 631 to 635 ms, where 750 are wanted, and which change did that was not traced. Send to all three, as `tidewave push` does. |
 | [`small-shields`](../src/shield/origin_bound_test.cc) | **Known issue.** Shields that cannot hold the window fetch a rewound segment more than four times, at most once a second each. [Size them](../docs/reference/caching.md#memory) for it. [Proof](bugs/origin-bound-that-is-left.md). |

@@ -40,4 +40,15 @@ A stream that is under 30 s behind cannot even be told from one whose encoder is
 - **ffmpeg logs the exact step,** at its debug level: `timestamp discontinuity for stream #0:1 (id=257, type=audio): 61013333`. Push would have to parse one program's log, which has that line for most packets from then on.
 - **`-copyts` keeps the hole,** so the clocks never part. But it keeps every leap too. After one of an hour, 20 s of sound came as over 800 segments.
 
-Push could restart its encoder. That was not built: it costs pictures, it drops the contribution link, and push has no way to know that a user's command can be run twice.
+## Push restarts its encoder
+
+0.5.0 left that out, as it costs pictures and drops the contribution link. But the other choice is silence for the rest of the match, and push already runs a command again when it fails.
+So it now compares each sound's timestamps with the pictures', less the times at which they came (`push/sound_lag.cc`). It restarts the encoder if all of these hold:
+
+| Condition | What it spares |
+|---|---|
+| The two were in step in this run | Renditions that always had different clocks, which would restart for ever |
+| They parted by over 5 s between two segments | An encoder that is too slow, and falls behind bit by bit |
+| They have stayed over 5 s and a segment apart for 10 s, within 2 s of one distance | A stream that was held up, and catches up |
+
+The tests are `SoundLag.*`, and one of `push.test.mjs`. Push cannot read segments under `AES-128`. A sender that does not reconnect leaves the channel dark, where it was silent.

@@ -15,6 +15,8 @@
 `operator_ends` is off again. What is left is the case itself: one source has died with no marker, and the other sends one. A backup that fails and one that ends well send the same bytes, so one rule must serve both.
 The default keeps the event open, as a false end cannot be taken back. `all_sources_end = false` gives 0.4.0's rule. The tests are `AllSourcesEnd.*`.
 
+0.6.0 [ends those events too](vouched-ends.md). The rest of this section is as it stood in 0.5.0.
+
 Three narrower rules would end an event whose backup has died. Each was checked against that pair, and none was built.
 
 | Rule | The false end that it brings back |

@@ -168,6 +168,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A packager took up to 5 s to move between distant origins](equal-masters-queue.md)
 - [An escaped time got 400](escaped-time.md)
 - [An ETag came back after a restore](etag-recurs-after-a-restore.md)
+- [An event stayed open for a day after its encoder had ended](event-never-ends.md)
 - [An expired HTTPS certificate replaced a good one](expired-certificate.md)
 - [An origin that returns keeps its expired files for 70 s](expired-files-fill-a-disk.md)
 - [Sessions expired while the origins were down, and then worked again](expired-in-an-outage.md)
@@ -430,6 +431,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Full edges that knew their links stalled with no fault](rated-full-edges-stall.md)
 - [The README's push ended with its origin](readme-push-dies.md)
 - [The manual's SRT and RTMP recipes put any stranger on air](recipes-admit-strangers.md)
+- [Four of the manual's recipes failed on real feeds](recipes-on-real-feeds.md)
 - [Viewers on HTTPS were redirected to plain HTTP, or to a name without a certificate](redirect-leaves-https.md)
 - [A redirect admitted to a paid channel long after its token had expired](redirect-outlives-token.md)
 - [Routers sent newcomers to a drained edge's closed port](redirect-to-a-drained-edge.md)
@@ -495,6 +497,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A retired ingest token still published what was waiting](retired-token-publishes.md)
 - [The runbook's rotation of `entry` threw out every paying viewer](retirement-ends-sessions.md)
 - [A restart lost its first segments when its first playlist had to be sent again](retried-first-playlist.md)
+- [When lost sound came back, push held the pictures](returning-sound-holds-pictures.md)
 - [Overflow URLs and cut-off edges outlive a revocation (open)](revocation-is-outlived.md)
 - [One channel's key revoked another's viewers](revocation-reaches-other-channels.md)
 - [Revocations took 32 times their stated memory](revocations-fill-caches.md)

@@ -33,6 +33,19 @@ Until then there is nothing to list but gaps, which would take the place of its 
 
 The event begins with the packager's own tag. So this needs a packager that breaks the RFC itself, or a backup or restart with longer segments.
 
+## Would `split_by_time` do, in the recipes that copy video?
+
+It keeps the lengths, but ffmpeg then cuts by the clock and no longer at key frames. These are 120 s of each feed, with ffmpeg 5.1:
+
+| Feed | Longest entry, without and with it | Segments that begin with no key frame, with it |
+|---|---|---|
+| 25 frames a second, a key frame every 2 s | 2 s, 2 s | 0 of 60 |
+| 29.97, every 60 frames | 2.002 s, 2.002 s | 54 of 60 |
+| The same with B-frames | 2.002 s, 2.035 s | 43 of 60 |
+| 25, every 7 s | 7 s, 2.08 s | 51 of 60 |
+
+So it spoils a correct feed at 29.97. Newcomers, takeovers and DASH all begin at a segment's first picture. The recipes stay without it, and the manual says why.
+
 ## The remedy
 
 Give all encoders the same fixed interval between key frames. If you cannot, as when a file is passed through, set the channel's `target_duration` to the longest segment before the event. Players then stay three times that behind.

@@ -14,4 +14,6 @@ The default is to wait because a false end cannot be taken back, while a missing
 
 **Test.** `Receiving.TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing`, its twin `TheEndMarkerOfAnEncoderThatLivesOnEndsTheEventInTimeIfPushIsToldSo`, and two cases in `push.test.mjs`.
 
+Since 0.6.0 a held marker [counts after ten minutes without uploads](../vouched-ends.md).
+
 **Cost.** A packager that keeps running between events needs the flag.

@@ -30,6 +30,8 @@ inline constexpr Duration kLongestAwaited = 10s;
 // Clocks step back, so after this long a silence an earlier start is taken for a restart.
 inline constexpr Duration kClockStep = 60s;
 inline constexpr Duration kEndHold = 3s;
+// With no new segment for so long, an end marker counts though nobody vouches for it.
+inline constexpr Duration kDoubtedEndHold = 10min;
 // How long a name's history is kept, and so how far a copy may lag and still be recognised.
 inline constexpr Duration kFileMemory = 10min;
 // With no uploads for the first, an event ends, and an operator's end is forgotten. With none for the second,

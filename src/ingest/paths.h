@@ -18,6 +18,9 @@ inline constexpr std::string_view kLastRunHeader = "Tidewave-Last-Run";
 // A comment in a media playlist whose sender holds uploads of the run's other renditions, and will deliver
 // them.
 inline constexpr std::string_view kMoreTag = "TIDEWAVE-MORE-FOLLOWS";
+// Comments in a run's last media playlist, which give its Outlook.
+inline constexpr std::string_view kFinishedTag = "TIDEWAVE-ENCODER-FINISHED";
+inline constexpr std::string_view kMayReturnTag = "TIDEWAVE-ENCODER-MAY-RETURN";
 // Before a segment that its sender has taken a hole out of: how many of its milliseconds follow that hole.
 inline constexpr std::string_view kAfterHoleTag = "EXT-X-TIDEWAVE-AFTER-HOLE";
 

@@ -151,6 +151,13 @@ struct ListedSegment {
                 (12, piece), (13, site), (14, url_path), (15, init_url_path), (16, after_hole));
 };
 
+// What a sender says of an encoder that has stopped listing. A later value overrules an earlier one.
+enum class Outlook : std::uint8_t {
+  kMayReturn = 1,  // It is being restarted, or has not exited. So its end marker may be false.
+  kEnded,          // It has written an end marker, and no more is known.
+  kFinished,       // It has then exited well, by itself.
+};
+
 // A media playlist, or its newer part. Empty only if it has ended.
 struct MediaPlaylist {
   std::string path;
@@ -168,6 +175,7 @@ struct MediaPlaylist {
   bool sender_has_more = false;        // It has kMoreTag.
   // Takes the place of `operator_ends`, which may be set too.
   bool all_sources_end = false;
+  std::optional<Outlook> outlook;
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }
@@ -185,7 +193,8 @@ struct MediaPlaylist {
 
   TIDEWAVE_TAGS(MediaPlaylist, (1, path), (2, first), (3, segments), (4, ended), (5, policy),
                 (6, operator_ends), (7, dropped), (8, is_making), (9, locked_encoders), (10, sources),
-                (11, target_duration), (12, settings_version), (13, sender_has_more), (14, all_sources_end));
+                (11, target_duration), (12, settings_version), (13, sender_has_more), (14, all_sources_end),
+                (15, outlook));
   static constexpr codec::Tag kAlternativeTag = 102;
 };
 

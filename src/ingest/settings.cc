@@ -28,10 +28,10 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
                    "The EXT-X-TARGETDURATION that viewers get. Zero: that of the packager's first playlist.");
   visitor.flag("operator_ends", operator_ends,
                "Ignore the packager's EXT-X-ENDLIST, so that only an operator ends the event.");
-  visitor.flag(
-      "all_sources_end", all_sources_end,
-      "EXT-X-ENDLIST counts only once every source that has sent during the event has sent it. Unless "
-      "set, it is on for a channel with several `sources`.");
+  visitor.flag("all_sources_end", all_sources_end,
+               "EXT-X-ENDLIST counts only once every source that has sent during the event has sent it, or "
+               "has long been silent. Unless "
+               "set, it is on for a channel with several `sources`.");
   visitor.texts(
       "sources", sources,
       "Source names, best first. The best one that is sending goes on air, and takes the air back once "

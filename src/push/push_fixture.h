@@ -76,7 +76,7 @@ class PushRig {
 
   void wait(Duration span) { trio.world.run_for(span); }
   Result<> drain() {
-    receiver->finish(true);
+    receiver->finish(Exit::kFinished);
     EXPECT_TRUE(trio.world.run_until([&] { return spool->is_drained(); }, kSpoolTime + 1min));
     wait(5s);
     return spool->outcome();

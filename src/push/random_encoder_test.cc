@@ -23,7 +23,7 @@ class RandomBroadcast {
       rig_.begin("t0/0.ts");
       rig_.wait(world_.between(0s, 2s));
       rig_.receiver->on_cut(rig_.target("t0/0.ts"));
-      rig_.receiver->finish(false);
+      rig_.receiver->finish(Exit::kFailed);
       rig_.start_encoder();
       for (Track& track : tracks_) track = {.expected = track.expected + " |"};
     }

@@ -82,15 +82,9 @@ void Receiver::report_lack_after(Duration span) {
   });
 }
 
-void Receiver::finish(bool may_end) {
-  for (auto& [path, rendition] : renditions_) rendition.finish(may_end);
-  spool_.expect_no_more();
-}
-
-bool Receiver::lacks_end_marker() const {
-  return std::ranges::any_of(renditions_, [](const auto& each) {
-    return !each.second.has_ended() && !each.second.is_between_runs();
-  });
+void Receiver::finish(Exit exit) {
+  for (auto& [path, rendition] : renditions_) rendition.finish();
+  spool_.note_exit(exit);
 }
 
 http::Response Receiver::refuse(int status, std::string_view reason) {
@@ -189,7 +183,7 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
     // A command may start its encoder again by itself, or one of several.
     const bool is_restart = last.is_between_runs() ? !last.goes_on(playlist) : last.begins_again(playlist);
     if (is_restart && parsed) {
-      last.finish(false);
+      last.finish();
       if (!last.is_between_runs()) begin_next_run();
       renditions_.erase(known);
     }
@@ -199,8 +193,8 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
     return refuse(403, fmt::format("a run may have {} playlists", kMostPlaylists));
   }
   spool_master();
-  const auto [at, is_new] =
-      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, mender_, where, next_id_, ends_at_);
+  const auto [at, is_new] = renditions_.try_emplace(where.path, scheduler_, folder_, spool_, mender_, lag_,
+                                                    where, next_id_, ends_at_);
   if (is_new) ++next_id_;
   if (parsed) {
     at->second.add(std::move(playlist));
@@ -217,6 +211,7 @@ void Receiver::begin_next_run() {
   for (auto& [path, rendition] : renditions_) rendition.leave_run();
   // The next start may have the same timestamps.
   mender_ = {};
+  lag_ = {};
   spool_.begin_run();
   master_due_ = {};
 }

@@ -14,10 +14,10 @@ class Receiver final : public http::Handler {
 
   // What the encoder's paths begin with, without a closing slash.
   const std::string& base_path() const { return base_path_; }
-  // The encoder has exited, and its requests have been read. One that failed does not end the event.
-  void finish(bool may_end);
-  // Whether a playlist of the run has none.
-  bool lacks_end_marker() const;
+  // The encoder has exited, and its requests have been read.
+  void finish(Exit exit);
+  // Whether its sound and pictures are on different clocks, which only a restart cures.
+  bool has_parted_clocks() const { return lag_.has_parted(); }
   // What the encoder has failed to send, if no playlist of its has listed a segment.
   std::optional<std::string> lack() const;
 
@@ -48,6 +48,7 @@ class Receiver final : public http::Handler {
   Folder folder_;
   std::multimap<std::string, VersionPtr> open_;  // By path, in order of their heads.
   media::Mender mender_;
+  SoundLag lag_;
   std::map<std::string, Rendition> renditions_;  // By path.
   std::size_t next_id_ = 0;
   std::optional<File> master_;

@@ -97,7 +97,7 @@ TEST_F(Receiving, TheEndMarkerOfAnEncoderThatFailsEndsNothing) {
   broadcast(0, 2);
   list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
   wait(100ms);
-  receiver->finish(false);
+  receiver->finish(Exit::kFailed);
   wait(20s);
   EXPECT_FALSE(event().ended);
   start_encoder();
@@ -121,7 +121,7 @@ TEST_F(Receiving, TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing) {
   wait(10min);
   EXPECT_FALSE(event().ended);
   const auto id = event().id;
-  receiver->finish(false);
+  receiver->finish(Exit::kFailed);
   start_encoder();
   broadcast(0, 2, "t");
   EXPECT_EQ(loss(), "");

@@ -61,12 +61,13 @@ std::string escaped(std::string_view path) {
   return boost::urls::encode(path, boost::urls::unreserved_chars + '/');
 }
 
-Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender,
+Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender, SoundLag& lag,
                      ingest::Location where, std::size_t id, EndsAt ends_at)
     : scheduler_(scheduler),
       folder_(folder),
       spool_(spool),
       mender_(mender),
+      lag_(lag),
       where_(std::move(where)),
       target_(escaped(where_.path)),
       id_(id),
@@ -235,14 +236,8 @@ void Rendition::advance() {
   }
 }
 
-void Rendition::finish(bool may_end) {
-  stop_waiting(true);
-  if (std::exchange(holds_end_, false) && may_end) spool_end();
-}
-
 void Rendition::leave_run() {
   stop_waiting(false);
-  holds_end_ = false;
   // An upload that is open shows a living encoder.
   is_between_runs_ = held_.empty();
   run_begins_ = held_.empty()
@@ -262,8 +257,11 @@ void Rendition::stop_waiting(bool for_open_uploads) {
 void Rendition::release(const Held& held) {
   const hls::MediaPlaylist& parsed = held.playlist.parsed;
   const Duration waited = scheduler_.now() - held.awaits_sound_since.value_or(scheduler_.now());
-  for (const NewSegment& segment : held.segments)
+  Duration length{};
+  for (const NewSegment& segment : held.segments) {
     spool_segment(parsed.segments[segment.index], segment, waited);
+    length += parsed.segments[segment.index].duration;
+  }
   while (decoding_from_.size() > 1 && std::next(decoding_from_.begin())->first <= parsed.media_sequence)
     decoding_from_.erase(decoding_from_.begin());
   after_holes_.erase(after_holes_.begin(), after_holes_.lower_bound(parsed.media_sequence));
@@ -275,18 +273,11 @@ void Rendition::release(const Held& held) {
                       .file = {target_, Bytes(std::move(text))},
                       .first = parsed.media_sequence,
                       .end = parsed.media_sequence + finished_entries(parsed),
-                      .waited = waited};
+                      .waited = waited,
+                      .length = length};
     spool_.add(target_, last_playlist_);
   }
-  holds_end_ = parsed.ended && ends_at_ == EndsAt::kExit;
-  if (parsed.ended && !holds_end_) spool_end();
-}
-
-void Rendition::spool_end() {
-  Upload ended = last_playlist_;
-  ended.has_end_marker = true;
-  ended.file.body = Bytes(fmt::format("{}#EXT-X-ENDLIST\n", ended.file.body.view()));
-  spool_.add(target_, std::move(ended));
+  spool_.note_end(last_playlist_, parsed.ended, ends_at_);
 }
 
 void Rendition::note_missing(const hls::Segment& entry) {
@@ -330,6 +321,8 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   last_paths_ = {last_paths_[1], segment.file.version->path};
   upload.streamed = std::move(segment.file.version->streamed);
   mend(segment, entry.duration, upload);
+  const std::optional<media::Reading> init = init_of(segment);
+  lag_.note(id_, media::read(upload.file.body.view()), init ? &*init : nullptr, scheduler_.now() - waited);
   folder_.note_use(segment.file.version,
                    break_left_ > 0s ? Folder::Reuse::kLikely : Folder::Reuse::kUnlikely);
   spool_.add(target_, std::move(upload));

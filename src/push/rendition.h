@@ -10,6 +10,7 @@
 #include "hls/parse.h"
 #include "media/mend.h"
 #include "push/folder.h"
+#include "push/sound_lag.h"
 #include "push/spool.h"
 
 namespace tidewave::push {
@@ -20,14 +21,11 @@ struct Playlist {
   hls::MediaPlaylist parsed;  // Views of `text`.
 };
 
-// ffmpeg writes an end marker also when it fails, and only the exit code tells which it was.
-enum class EndsAt : std::uint8_t { kExit, kMarker };
-
 class Rendition {
  public:
   // `id` differs from that of the run's other renditions.
-  Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender, ingest::Location where,
-            std::size_t id, EndsAt ends_at);
+  Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender, SoundLag& lag,
+            ingest::Location where, std::size_t id, EndsAt ends_at);
 
   // Call it before the others see a playlist.
   void correct_sequence(hls::MediaPlaylist& playlist) const;
@@ -38,12 +36,11 @@ class Rendition {
   std::shared_ptr<StreamedUpload> stream(const std::string& path);
   // Call when an upload has begun, ended or been cut.
   void advance();
-  // No more uploads will come. An end marker that is still held back is dropped unless `may_end`.
-  void finish(bool may_end);
+  // No more uploads will come.
+  void finish() { stop_waiting(true); }
   // Another rendition is about to begin a new run. This one's encoder may have restarted too, or may live on.
   void leave_run();
   bool is_between_runs() const { return is_between_runs_; }
-  bool has_ended() const { return has_ended_; }
   // Whether the playlist is from the process that made the last one.
   bool goes_on(const Playlist& playlist) const;
 
@@ -84,13 +81,13 @@ class Rendition {
   void mend(const NewSegment& segment, Duration stated, Upload& upload);
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
   std::string rewrite(const Playlist& playlist) const;
-  void spool_end();
   void note_missing(const hls::Segment& entry);
 
   Scheduler& scheduler_;
   Folder& folder_;
   Spool& spool_;
   media::Mender& mender_;
+  SoundLag& lag_;
   ingest::Location where_;
   std::string target_;  // Its path, as it stands in a request.
   std::size_t id_;
@@ -106,7 +103,6 @@ class Rendition {
   bool has_ended_ = false;
   std::deque<Held> held_;
   Handle timer_;
-  bool holds_end_ = false;
 
   std::map<std::uint64_t, std::string> decoding_from_;  // Rewritten tags, by the first number that has them.
   std::map<std::uint64_t, Duration> after_holes_;       // For kAfterHoleTag, by number.

@@ -16,6 +16,9 @@ constexpr Duration kTimeout = 15s;
 constexpr double kSlowestRate = 128 << 10;  // Bytes a second.
 // An origin may hold a playlist's reply for seconds, until other renditions have come. Its queue goes on.
 constexpr Duration kPlaylistWait = 500ms;
+// Behind a playlist that is held, the next waits no longer than its new segments last, or a burst of short
+// ones would hold the other renditions up. This bounds the calls that are open at once.
+constexpr Duration kShortestPlaylistWait = 25ms;
 // What one origin has accepted is on two disks, and known to all. So another is offered it only this long,
 constexpr Duration kCopyTime = 10s;
 // and the exit waits only this long for it.
@@ -94,21 +97,31 @@ void Spool::add(const std::string& playlist, Upload upload) {
   if (upload.kind == Kind::kMediaPlaylist && upload.end > upload.first) {
     has_renditions_ |= !last_playlist_.file.path.empty() && last_playlist_.file.path != playlist;
     last_playlist_ = upload;
-    expects_more_ = has_renditions_ && !upload.has_end_marker
-                        ? scheduler_.after(kEncoderSilence, [this] { expect_no_more(); })
-                        : nullptr;
+    expects_more_ =
+        has_renditions_ ? scheduler_.after(kEncoderSilence, [this] { expect_no_more(); }) : nullptr;
   }
-  append(playlist, std::move(upload));
+  append(runs_.current(), playlist, std::move(upload));
+}
+
+void Spool::note_exit(Exit exit) {
+  // After a failure no marker takes its place.
+  if (exit == Exit::kFailed) expect_no_more();
+  ending_.note_exit(runs_.current(), exit);
+  expect_no_more();
+}
+
+void Spool::add_last_word(std::uint64_t run, const Upload& playlist) {
+  expects_more_.reset();
+  append(run, playlist.file.path, playlist);
 }
 
 void Spool::expect_no_more() {
   if (const Handle running = std::exchange(expects_more_, nullptr))
-    append(last_playlist_.file.path, last_playlist_);
+    append(runs_.current(), last_playlist_.file.path, last_playlist_);
 }
 
-void Spool::append(const std::string& playlist, Upload upload) {
-  keep(runs_.current(), playlist,
-       enqueue(runs_.current(), playlist, {std::move(upload), scheduler_.now(), ++last_serial_}));
+void Spool::append(std::uint64_t run, const std::string& playlist, Upload upload) {
+  keep(run, playlist, enqueue(run, playlist, {std::move(upload), scheduler_.now(), ++last_serial_}));
   advance();
 }
 
@@ -323,7 +336,11 @@ void Spool::send(Queue& queue, std::size_t origin) {
   if (upload.streamed && upload.streamed->is_of(queue.run, file.path))
     sent = upload.streamed->take_over(origin, call.timeout, done);
   if (!sent) sent = origins_[origin].transport->send(origins_[origin].address, std::move(call), done);
-  if (upload.kind == Kind::kMediaPlaylist) pause(cursor, kPlaylistWait, index + 1);
+  if (upload.kind != Kind::kMediaPlaylist) return;
+  const bool is_behind_another = cursor.first_unanswered() < index;
+  pause(cursor,
+        is_behind_another ? std::clamp(upload.length, kShortestPlaylistWait, kPlaylistWait) : kPlaylistWait,
+        index + 1);
 }
 
 void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const std::string& path,

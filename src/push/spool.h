@@ -10,6 +10,7 @@
 
 #include "base/ports.h"
 #include "push/backlog.h"
+#include "push/ending.h"
 #include "push/losses.h"
 #include "push/run_numbers.h"
 
@@ -37,9 +38,14 @@ class Spool {
   // the first run has begun.
   void follow_earlier_runs();
   void add(const std::string& playlist, Upload upload);
-  // Playlists tell the origins to wait for the other renditions while the encoder works. This takes that
-  // back, by sending the last again.
-  void expect_no_more();
+  // Whether the encoder's newest version of that playlist, which has been added, had an end marker.
+  void note_end(const Upload& playlist, bool has_marker, EndsAt ends_at) {
+    ending_.note_playlist(runs_.current(), playlist, has_marker, ends_at);
+  }
+  // The encoder has exited, and all its uploads have been added.
+  void note_exit(Exit exit);
+  // Whether a playlist of the last run that listed anything has none.
+  bool lacks_end_marker() const { return ending_.lacks_marker(); }
   // Begins to send a segment that the playlist is expected to list next, to the origins that cut this channel
   // into parts and have no backlog. Null if there is none.
   std::shared_ptr<StreamedUpload> stream(const std::string& playlist, const std::string& path);
@@ -94,7 +100,11 @@ class Spool {
     bool lost_last = false;
   };
 
-  void append(const std::string& playlist, Upload upload);
+  // Playlists tell the origins to wait for the other renditions while the encoder works. This takes that
+  // back, by sending the last again.
+  void expect_no_more();
+  void append(std::uint64_t run, const std::string& playlist, Upload upload);
+  void add_last_word(std::uint64_t run, const Upload& playlist);
   Item& enqueue(std::uint64_t run, const std::string& playlist, Item item);
   void keep(std::uint64_t run, const std::string& playlist, const Item& item);
   void stop_keeping(const Item& item);
@@ -131,6 +141,7 @@ class Spool {
   Upload last_playlist_;
   bool has_renditions_ = false;  // More than one.
   Handle expects_more_;
+  Ending ending_{scheduler_, std::bind_front(&Spool::add_last_word, this)};
 };
 
 }  // namespace tidewave::push

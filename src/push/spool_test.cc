@@ -20,6 +20,30 @@ class Spooling : public testing::Test, public PushRig {
   }
 };
 
+// As ffmpeg writes when lost sound returns. The origins hold their replies until those pictures have come.
+TEST_F(Spooling, ABurstOfShortSegmentsWhoseRepliesAreHeldDoesNotHoldOtherRenditionsUp) {
+  struct Holder final : Transport {
+    explicit Holder(Transport& next) : next(next) {}
+    Handle send(const Address& to, Call call, Done done) override {
+      has_pictures |= call.target.ends_with("/v.m3u8");
+      return call.target.ends_with("/a.m3u8") ? nullptr : next.send(to, std::move(call), std::move(done));
+    }
+    Transport& next;
+    bool has_pictures = false;
+  } holder(host);
+  spool->move_origin(0, {{trio.host(0).name(), origin::Trio::kIngestPort}, &holder});
+  std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+  for (int number = 0; number < 22; ++number) {
+    put(fmt::format("a{}.ts", number), fmt::format("a{}", number));
+    put("a.m3u8", text += fmt::format("#EXTINF:0.021,\na{}.ts\n", number));
+  }
+  wait(1ms);
+  put("0.ts", "s0");
+  list(0, {"0.ts"});
+  wait(2s);
+  EXPECT_TRUE(holder.has_pictures);
+}
+
 TEST_F(Spooling, EachOriginGetsEachUploadOnceAndInOrder) {
   std::map<std::string, std::string> got;
   trio.world.on_request = [&](const sim::Host& from, const sim::Host& to, const http::Request& request) {
@@ -59,7 +83,7 @@ TEST_F(Spooling, AHungOriginDelaysNeitherASegmentNorTheExit) {
     EXPECT_THAT(listed(0, leader), EndsWith(fmt::format("s{}", number)));
   }
   EXPECT_THAT(reports, Contains(HasSubstr(trio.host((leader + 1) % 3).name())));
-  receiver->finish(true);
+  receiver->finish(Exit::kFinished);
   wait(2s);
   EXPECT_TRUE(spool->is_drained());
   EXPECT_TRUE(spool->outcome());
@@ -70,7 +94,7 @@ TEST_F(Spooling, AnOutageWithARestartInItLosesNothing) {
   wait(100ms);
   cut_off_all();
   broadcast(2, 60);
-  receiver->finish(false);
+  receiver->finish(Exit::kFailed);
   start_encoder();
   broadcast(0, 60, "t");
   trio.world.heal();
@@ -148,7 +172,7 @@ TEST_F(Spooling, AnOperatorsEndHoldsAgainstARunThatBeganBeforeItInAnOutage) {
   broadcast(0, 2);
   wait(100ms);
   cut_off_all();
-  receiver->finish(false);
+  receiver->finish(Exit::kFailed);
   start_encoder();
   broadcast(0, 5, "t");
   order("end");
@@ -274,7 +298,7 @@ TEST_F(Spooling, ASegmentThatIsStoredButNotPublishedFailsTheOutcome) {
   put("2.ts", "s2");
   list(2, {"#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"absent.key\"\n2.ts"});
   broadcast(3, 12);
-  receiver->finish(false);
+  receiver->finish(Exit::kFailed);
   start_encoder();
   broadcast(0, 2, "t");
   EXPECT_EQ(loss(), "no origin confirmed 1 of the segments as published (first: 0-2-2.ts)");

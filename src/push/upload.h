@@ -23,9 +23,9 @@ struct Upload {
   // The media sequence numbers that a playlist lists, without `end`. `first` is also a segment's own.
   std::uint64_t first = 0;
   std::uint64_t end = 0;
-  bool has_end_marker = false;
-  bool has_no_length = false;  // A segment without which viewers lack nothing.
-  Duration waited{};           // Before it was spooled. This counts in its age.
+  bool has_no_length = false;         // A segment without which viewers lack nothing.
+  Duration waited{};                  // Before it was spooled. This counts in its age.
+  Duration length = Duration::max();  // Of the segments that a playlist adds, if that is known.
 };
 
 }  // namespace tidewave::push

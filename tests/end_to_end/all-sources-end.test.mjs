@@ -12,14 +12,14 @@ import { Session } from "./support/viewer.mjs";
 const LONGER_THAN_AN_END = 8000;
 
 test("a channel with a main and a backup source", { concurrency: true }, async (t) => {
-  const channels = ["together", "late", "early", "alone", "dead-backup", "dead-main"];
+  const channels = ["together", "late", "early", "alone", "dead-backup", "dead-main", "finished"];
   const toml = channels.map((name) => `[channels.${name}]\nsources = ["main", "backup"]\n`).join("");
   const cluster = await Cluster.start(t, { shields: 1, toml });
   const clip = await makeClip(cluster.workspace, 200);
 
   /** @param {string} channel @param {string} source */
-  async function start(channel, source) {
-    const options = `-re -i ${clip} -map 0:v:0 -map 0:a:0 -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`;
+  async function start(channel, source, seconds = 200) {
+    const options = `-re -t ${seconds} -i ${clip} -map 0:v:0 -map 0:a:0 -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`;
     const command = [TIDEWAVE, "push", `${channel}@${source}`, "--config", cluster.config, "--"];
     const pushing = cluster.workspace.start([...command, ...FFMPEG, ...words(options)]);
     const label = `channel="${channel}",source="${source}"`;
@@ -82,6 +82,13 @@ test("a channel with a main and a backup source", { concurrency: true }, async (
       await end(main);
       await assertStaysLive(session);
       await cluster.command("end", "dead-backup");
+      await session.watchToEnd();
+    }),
+    t.test("ends when the main's encoder has finished, and the backup has been dead for 30 s", async () => {
+      const backup = await start("finished", "backup");
+      const session = await Session.join(cluster.masterUrl("finished"));
+      await backup.stop("SIGKILL");
+      await (await start("finished", "main", 20)).finished();
       await session.watchToEnd();
     }),
     t.test("outlasts the backup's end while the main is dead, and ends with its restart", async () => {

@@ -5,6 +5,21 @@ import { test } from "node:test";
 
 import { ROOT, Workspace } from "./support/process.mjs";
 
+const manual = await readFile(`${ROOT}docs/replay.md`, "utf8");
+const commands = /To get one file[^]*?```sh\n([^]*?)```/.exec(manual)?.[1] ?? "false";
+
+test("one file is made of segments under AES-128", async (t) => {
+  const workspace = await Workspace.open(t);
+  const run = (/** @type {string} */ command) => workspace.start(["sh", "-c", command]).finished();
+  await run(
+    "mkdir final && cd final && ffmpeg -f lavfi -i testsrc=s=160x90:d=4 -c:v libx264 -g 50 -b:v 80k " +
+      "-hls_enc 1 -hls_enc_key 0123456789abcdef -hls_playlist_type vod -master_pl_name master.m3u8 v.m3u8",
+  );
+  await run(commands);
+  const count = "ffprobe -v quiet -count_frames -show_entries stream=nb_read_frames -of csv=p=0 final.mp4";
+  assert.equal(Number(await run(count)), 100);
+});
+
 for (const soundLasts of [10, 8]) {
   test(`one file keeps sound and pictures together over restarts, with ${soundLasts} s of sound in 10`, async (t) => {
     const workspace = await Workspace.open(t);
@@ -20,8 +35,7 @@ for (const soundLasts of [10, 8]) {
       const thrice = once.replace(/#EXTINF[^]*\.m4s\n/, "$&#EXT-X-DISCONTINUITY\n$&#EXT-X-DISCONTINUITY\n$&");
       await writeFile(path, thrice.replace("#EXT-X-MAP", "#EXT-X-DISCONTINUITY-SEQUENCE:9\n$&"));
     }
-    const manual = await readFile(`${ROOT}docs/replay.md`, "utf8");
-    await run(/To get one file[^]*?```sh\n([^]*?)```/.exec(manual)?.[1] ?? "false");
+    await run(commands);
     const times = async (/** @type {string} */ kind) => {
       const text = await run(
         `ffprobe -v quiet -select_streams ${kind} -show_entries packet=pts_time -of csv=p=0 final.mp4`,

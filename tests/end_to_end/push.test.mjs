@@ -195,6 +195,22 @@ test("push", { concurrency: true }, async (t) => {
       assert.deepEqual(session.variants[0].discontinuities, [SECONDS / 2]);
     }),
 
+    t.test(
+      "an encoder whose sound leaves its pictures' clock is restarted, though it exits with 0",
+      async () => {
+        const sources =
+          "-f lavfi -i testsrc=s=64x36:d=2 -f lavfi -i sine=d=2 -af asetpts=PTS+$((n > 1 ? 20 : 0))/TB";
+        const script = `[ -e parted ] && exit; touch parted; trap 'exit 0' TERM; echo '#EXTM3U\n#EXT-X-TARGETDURATION:2' > parted
+        for n in $(seq 0 99); do
+          ${FFMPEG.join(" ")} ${sources} -c:v libx264 -c:a aac -output_ts_offset $((2 * n)) -f mpegts - | curl -sT - {url}/$n.ts
+          echo "#EXTINF:2,\n$n.ts" >> parted; curl -sT parted {url}/v.m3u8; sleep 2
+        done`;
+        const pushing = push(cluster, "parted", ["sh", "-c", script]);
+        await printed(pushing, /on different clocks[^]*Starting it again/);
+        await pushing.ended;
+      },
+    ),
+
     ...["srt", "rtmp"].map((scheme) =>
       t.test(`a sender of ${scheme} drops out, and comes back to the same event`, async (subtest) => {
         const port = await freePort();
@@ -202,7 +218,7 @@ test("push", { concurrency: true }, async (t) => {
         const pushing = await recipe("SRT and RTMP", scheme, (text) =>
           scheme === "srt"
             ? text.replace("9710", `${port}`)
-            : text.replace(/-passphrase \S+ -i "srt\S+/, `-listen 1 -i ${url}`),
+            : text.replace(/-merge_pmt.*listener"/, `-f live_flv -listen 1 -i ${url}`),
         );
         // SIGKILL would leave the shell's ffmpeg behind.
         subtest.after(() => pushing.stop("SIGTERM"));

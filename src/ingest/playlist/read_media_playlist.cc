@@ -308,6 +308,12 @@ void apply_settings(MediaPlaylist& playlist, const ChannelSettings& settings) {
   playlist.sources = settings.sources;
 }
 
+static std::optional<Outlook> outlook_of(std::string_view text, bool has_ended) {
+  if (hls::has_tag(text, kMayReturnTag)) return Outlook::kMayReturn;
+  if (!has_ended) return std::nullopt;
+  return hls::has_tag(text, kFinishedTag) ? Outlook::kFinished : Outlook::kEnded;
+}
+
 Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& source,
                                           const ChannelSettings& settings, LeftOut& left_out) {
   for (const char* tag : {"EXT-X-I-FRAMES-ONLY", "EXT-X-IMAGES-ONLY"}) {
@@ -343,7 +349,8 @@ Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& s
                            .ended = parsed->ended,
                            .is_making = is_making,
                            .target_duration = parsed->target_duration,
-                           .sender_has_more = hls::has_tag(text, kMoreTag)};
+                           .sender_has_more = hls::has_tag(text, kMoreTag),
+                           .outlook = outlook_of(text, parsed->ended)};
     apply_settings(playlist, settings);
     return playlist;
   });

@@ -230,6 +230,7 @@ std::optional<ReadBack> unheard_read_back(ChannelDraft& channel, const Arrival& 
   MediaPlaylist earlier = playlist;
   earlier.segments.resize(own - playlist.first);
   earlier.ended = earlier.is_making = earlier.sender_has_more = false;
+  earlier.outlook.reset();
   const StartFinder finder(channel, arrival, earlier);
   const std::optional<Start> start = finder.find_known();
   if (!start && finder.is_unheard()) return ReadBack{{.floor = finder.own_floor()}, std::move(earlier)};

@@ -296,13 +296,16 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
     channel.sequencer().expect_no_more(run.id, playlist.path);
 
   const auto has_markers = [](const ListedSegment& segment) { return !segment.markers.empty(); };
-  if (!has_new && !(is_current && (playlist.ended || std::ranges::any_of(playlist.segments, has_markers))))
+  const auto outlook = is_current && channel.level() >= kLevelThree ? playlist.outlook : std::nullopt;
+  if (!has_new && !outlook &&
+      !(is_current && (playlist.ended || std::ranges::any_of(playlist.segments, has_markers))))
     return;
   sequencer::Listing listing = sequencer::listing_of(playlist);
   const Sequence hidden = std::clamp<Sequence>(feed.floor - listing.first, 0, std::ssize(listing.entries));
   listing.entries.erase(listing.entries.begin(), listing.entries.begin() + hidden);
   listing.first += hidden;
   listing.ended &= is_current;
+  listing.outlook = outlook;
   listing.own_numbers = feed.floor > 0;
   listing.came = channel.on_stream_clock(arrival.times.sent);
   listing.sender = {arrival.times.sent - arrival.age, arrival.age};

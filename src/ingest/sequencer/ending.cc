@@ -17,6 +17,49 @@ bool has_end_marker(const State& state, const Run& run) {
                              [](const auto& each) { return each.second.ended.has_value(); });
 }
 
+std::optional<Outlook> outlook_of(const State& state, const Run& run) {
+  std::optional<Outlook> outlook;
+  for (const auto& [path, feed] : state.feeds.at(run.start.id)) outlook = std::max(outlook, feed.outlook);
+  return outlook;
+}
+
+// When it last listed a new segment.
+StreamClock last_fed(const Feeds& feeds) {
+  StreamClock fed = kLongAgo;
+  for (const auto& [path, feed] : feeds) fed = std::max(fed, feed.fed);
+  return fed;
+}
+
+// Of each source, the last run that has sent during the event.
+std::map<std::string_view, const Run*> last_runs(const State& state) {
+  std::map<std::string_view, const Run*> runs;
+  for (const auto& [id, run] : state.runs) {
+    if (run.bar == Run::Bar::kOffAir || last_fed(state.feeds.at(id)) < state.program.opened) continue;
+    const Run*& last = runs[run.start.source];
+    if (last == nullptr || !follows(*last, run)) last = &run;
+  }
+  return runs;
+}
+
+// Until when the run's end marker may be that of a failure, after which it or another source returns.
+StreamClock doubted_until(const Context& context, const Run& run) {
+  const State& state = context.state;
+  StreamClock all_silent = kLongAgo;
+  for (const auto& [id, feeds] : state.feeds) all_silent = std::max(all_silent, last_fed(feeds));
+  const std::optional<Outlook> own = outlook_of(state, run);
+  if (own == Outlook::kMayReturn) return all_silent + kDoubtedEndHold;
+  StreamClock until = kLongAgo;
+  if (!context.air()->rules.all_sources_end) return until;
+  for (const auto& [source, other] : last_runs(state)) {
+    const bool may_return = outlook_of(state, *other) == Outlook::kMayReturn;
+    if (has_end_marker(state, *other) && !may_return) continue;
+    if (own != Outlook::kFinished) return all_silent + kDoubtedEndHold;
+    until = std::max(until,
+                     last_fed(state.feeds.at(other->start.id)) + (may_return ? kDoubtedEndHold : kMostLag));
+  }
+  return until;
+}
+
 // When the run's own end marker has been held for long enough, if it has one that counts.
 std::optional<StreamClock> marker_due(const Context& context, const Run& run) {
   const Feeds& feeds = context.state.feeds.at(run.start.id);
@@ -101,27 +144,20 @@ timeline::EndEvent end_marker(const Context& context) {
 }  // namespace
 
 EndMarkers end_markers(const State& state) {
-  std::map<std::string_view, const Run*> last_runs;
-  for (const auto& [id, run] : state.runs) {
-    const auto has_sent = [&](const auto& each) { return each.second.fed >= state.program.opened; };
-    if (run.bar == Run::Bar::kOffAir || std::ranges::none_of(state.feeds.at(id), has_sent)) continue;
-    const Run*& last = last_runs[run.start.source];
-    if (last == nullptr || !follows(*last, run)) last = &run;
-  }
   EndMarkers markers;
-  for (const auto& [source, run] : last_runs)
+  for (const auto& [source, run] : last_runs(state))
     (has_end_marker(state, *run) ? markers.sent : markers.missing).emplace_back(source);
   return markers;
 }
 
 void obey_end_marker(Context& context) {
   if (context.event() == nullptr || context.air()->rules.operator_ends) return;
-  if (context.air()->rules.all_sources_end && !end_markers(context.state).missing.empty()) return;
   Run* ender = nullptr;
   StreamClock due = kNever;
   for (auto& [id, run] : context.state.runs) {
     const std::optional<StreamClock> its = end_due(context, run);
-    if (its && (ender == nullptr || follows(run, *ender) || (*its < due && !follows(*ender, run))))
+    if (!its || !context.output.is_overdue(doubted_until(context, run))) continue;
+    if (ender == nullptr || follows(run, *ender) || (*its < due && !follows(*ender, run)))
       std::tie(ender, due) = std::tuple(&run, *its);
   }
   if (ender == nullptr) return;
@@ -192,6 +228,7 @@ void clear_event(Context& context) {
       feed.carried.clear();
       feed.date_ranges.clear();
       feed.ended.reset();
+      feed.outlook.reset();
     }
   }
   program.periods.clear();

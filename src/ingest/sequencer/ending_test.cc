@@ -27,6 +27,19 @@ class AllSourcesEnd : public testing::Test, public Rig {
     reconfigure();
   }
 
+  void send_last(const Encoder& encoder, int last, std::string_view tail) {
+    ASSERT_EQ(put(encoder.path(), encoder.playlist(last, tail), 0, encoder.label) / 100, 2);
+  }
+  void expect_end_after(Duration span) {
+    wait(span - 1s);
+    EXPECT_FALSE(event().ended);
+    wait(2s);
+    EXPECT_TRUE(event().ended);
+  }
+
+  static constexpr std::string_view kFinished = "#TIDEWAVE-ENCODER-FINISHED\n#EXT-X-ENDLIST\n";
+  static constexpr std::string_view kRestarting = "#TIDEWAVE-ENCODER-MAY-RETURN\n";
+  static constexpr std::string_view kDoubted = "#TIDEWAVE-ENCODER-MAY-RETURN\n#EXT-X-ENDLIST\n";
   const Encoder main_{.rig = this, .label = "@main.1"};
   const Encoder backup_{.rig = this, .content = "b", .label = "@backup.1"};
 };
@@ -55,12 +68,64 @@ TEST_F(AllSourcesEnd, NotByABackupThatFailsWhileTheMainIsDown) {
   EXPECT_EQ(state().channel(channel)->events.size(), 1);
 }
 
+TEST_F(AllSourcesEnd, ByAFinishedEncoderOnceTheOtherHasBeenSilentFor30Seconds) {
+  broadcast({main_, backup_}, 0, 3);
+  broadcast({main_}, 3, 8);
+  send_last(main_, 7, kFinished);
+  expect_end_after(20s);
+}
+
+TEST_F(AllSourcesEnd, ByAFinishedEncoderWithinTheBoundIfTheOtherDiedLongAgo) {
+  broadcast({main_, backup_}, 0, 3);
+  broadcast({backup_}, 3, 30);
+  send_last(backup_, 29, kFinished);
+  expect_end_after(3s);
+}
+
+TEST_F(AllSourcesEnd, NotByAFinishedEncoderForTenMinutesAfterTheOtherBeganToRestart) {
+  broadcast({main_, backup_}, 0, 3);
+  send_last(main_, 2, kRestarting);
+  broadcast({backup_}, 3, 33);
+  send_last(backup_, 32, kFinished);
+  expect_end_after(9min);
+}
+
+TEST_F(AllSourcesEnd, ByAMarkerThatNobodyVouchesForAfterTenMinutesWithoutUploads) {
+  broadcast({main_, backup_}, 0, 3);
+  broadcast({main_}, 3, 30);
+  main_.end(29);
+  expect_end_after(10min);
+}
+
+TEST_F(AllSourcesEnd, ByADoubtedMarkerOnlyOnceAllHaveBeenSilentForTenMinutes) {
+  settings.defaults.all_sources_end = false;
+  reconfigure();
+  broadcast({main_, backup_}, 0, 3);
+  broadcast({backup_}, 3, 30);
+  wait(1min);
+  send_last(main_, 2, kDoubted);
+  expect_end_after(9min);
+}
+
+TEST_F(AllSourcesEnd, WithinTheBoundOnceTheRestartingOneIsStopped) {
+  broadcast({main_, backup_}, 0, 3);
+  send_last(backup_, 2, kRestarting);
+  broadcast({main_}, 3, 30);
+  main_.end(29);
+  wait(1min);
+  backup_.end(2);
+  // A copy that another origin brings late.
+  send_last(backup_, 2, kRestarting);
+  wait(3500ms);
+  EXPECT_TRUE(event().ended);
+}
+
 TEST_F(AllSourcesEnd, YieldsToOperatorEnds) {
   settings.defaults.operator_ends = true;
   reconfigure();
   broadcast({main_}, 0, 5);
-  main_.end(4);
-  wait(1min);
+  send_last(main_, 4, kFinished);
+  wait(11min);
   EXPECT_FALSE(event().ended);
 }
 

@@ -137,7 +137,9 @@ void take_listing(const Context& context, InputPlaylist& feed, const Listing& st
     const Duration tag = std::chrono::seconds(listing.rules.policy.target_duration);
     feed.promised = std::max(feed.target, std::min(std::max(longest, tag), kLongestAwaited));
     feed.ended.reset();
+    feed.outlook.reset();
   }
+  feed.outlook = std::max(feed.outlook, listing.outlook);
   if (!listing.ended) return;
   feed.ended = feed.ended.value_or(context.now());
   if (!feed.pending.empty()) feed.pending.rbegin()->second.last = true;

@@ -113,7 +113,9 @@ class Wait {
       spot_.start = twin_->placement.start;
       spot_.duration = twin_->duration;
     } else {
-      const Duration usual = usual_length(context_, spot_.path, feed_);
+      Duration usual = usual_length(context_, spot_.path, feed_);
+      // ffmpeg fills its playlist with segments of one frame when lost sound returns. They show no length.
+      if (usual <= kTolerance) usual = context_.event()->policy.target_duration * 1s;
       std::optional<Duration> end;
       if (next_ != nullptr)
         end = period_.end.value_or(0s) + (next_->cause == Period::Cause::kTag ? 0s : shortfall);

@@ -79,6 +79,7 @@ struct Listing {
   timeline::StreamClock came =
       timeline::StreamClock::max();  // When it reached an origin, if that was before now.
   bool sender_has_more = false;      // As in MediaPlaylist.
+  std::optional<Outlook> outlook;
 
   // When its sender had it, if that has said so.
   timeline::StreamClock spooled = timeline::StreamClock::max();

@@ -90,6 +90,7 @@ struct InputPlaylist {
   std::string ladder;
   std::uint64_t bandwidth = 0;
   std::optional<Sequence> unheard;  // An entry whose parts were listed and closed before any playlist had it.
+  std::optional<Outlook> outlook;  // Since its last new entry. None below level 3.
 
   bool operator==(const InputPlaylist&) const = default;
 
@@ -97,7 +98,7 @@ struct InputPlaylist {
                 (6, supplied), (7, usual), (8, target), (9, promised), (10, ended), (11, kind), (12, doubted),
                 (13, owes_discontinuity), (14, carried), (15, date_ranges), (16, is_shifted),
                 (17, own_numbers), (18, begins_run), (20, overstated), (21, unlisted), (22, foretold),
-                (30, ladder), (31, bandwidth), (32, unheard));
+                (30, ladder), (31, bandwidth), (32, unheard), (40, outlook));
 };
 
 struct Run {

@@ -151,8 +151,13 @@ bool Pusher::admits(int descriptor) {
 }
 
 void Pusher::stop(bool may_be_signalled) {
-  is_ending_ = true;
-  if (!run_) return;
+  const bool was_ending = std::exchange(is_ending_, true);
+  if (!run_) {
+    if (was_ending) return;
+    spool_->note_exit(push::Exit::kStopped);
+    return report_missing_marker();
+  }
+  is_stopped_ |= !was_ending;
   run_->next_signal = loop_.after(may_be_signalled ? kFlushTime : 0s, [this] {
     run_->process->signal(SIGTERM);
     run_->next_signal = loop_.after(kSecondSignalAfter, [this] { insist(); });
@@ -171,29 +176,46 @@ void Pusher::insist() {
   });
 }
 
+void Pusher::restart(Run& run) {
+  warn("The sound and the pictures of {} are on different clocks, so it is restarted.",
+       options_.encoder.command.front());
+  run.is_restarting = true;
+  run.process->signal(SIGTERM);
+  run.next_signal = loop_.after(kKillAfter, [&run] { run.process->signal(SIGKILL); });
+}
+
 void Pusher::watch(Run& run) {
   const std::optional<int> status = run.process ? run.process->exit_status() : std::nullopt;
-  if (!status) return;
-  is_ending_ |= *status == 0;
+  if (!status) {
+    if (!is_ending_ && !run.is_restarting && run.receiver->has_parted_clocks()) restart(run);
+    return;
+  }
+  is_ending_ |= *status == 0 && !run.is_restarting;
+  const bool was_meant = is_ending_ || run.is_restarting;
   if (!run.exited) run.exited = loop_.now();
   // A script's encoder may outlive it, to write its last segment. After a failure it would only hold its
   // input. A signal to all of them may end the script before push has read its own.
   const Duration waited = loop_.now() - *run.exited;
   const bool has_leftovers =
-      kill(-run.process->pid(), waited < (is_ending_ ? kLongestDrain : kQuietTime) ? 0 : SIGKILL) == 0;
-  const bool is_busy = (is_ending_ && has_leftovers) || run.server->stats().connections > 0;
+      kill(-run.process->pid(), waited < (was_meant ? kLongestDrain : kQuietTime) ? 0 : SIGKILL) == 0;
+  const bool is_busy = (was_meant && has_leftovers) || run.server->stats().connections > 0;
   if (is_busy || !run.busy) run.busy = loop_.now();
   if (waited < std::min(kLongestDrain, *run.busy - *run.exited + kQuietTime)) return;
-  run.receiver->finish(is_ending_);
+  using push::Exit;
+  run.receiver->finish(is_stopped_ ? Exit::kStopped : is_ending_ ? Exit::kFinished : Exit::kFailed);
   lack_ = run.receiver->lack();
-  if (is_ending_ && !lack_ && run.receiver->lacks_end_marker())
-    warn(
-        "The encoder wrote no end marker, and may have dropped its last segment. `tidewave end` ends the "
-        "event.");
   run_.reset();
-  if (is_ending_) return;
+  if (is_ending_) return report_missing_marker();
+  if (was_meant) return;
   ++failures_;
   warn("{} has failed, with exit code {}.", options_.encoder.command.front(), *status);
+}
+
+void Pusher::report_missing_marker() const {
+  if (!spool_->lacks_end_marker()) return;
+  warn(
+      "The encoder wrote no end marker, and may have dropped its last segment. `tidewave end` ends the "
+      "event.");
 }
 
 Result<> Pusher::outcome() const {

@@ -56,6 +56,7 @@ class Pusher {
     std::unique_ptr<net::Server> server;
     std::optional<Process> process;
     Handle next_signal;
+    bool is_restarting = false;  // Push has told it to end, and will start it again.
     std::optional<Instant> exited;
     std::optional<Instant> busy;  // When, since then, it last had a process or a connection.
   };
@@ -65,7 +66,9 @@ class Pusher {
   Result<> start_encoder();
   bool admits(int descriptor);
   void insist();
+  void restart(Run& run);
   void watch(Run& run);
+  void report_missing_marker() const;
   Result<> outcome() const;
 
   net::Loop& loop_;
@@ -79,6 +82,7 @@ class Pusher {
   Instant started_at_;
   std::size_t failures_ = 0;
   bool is_ending_ = false;
+  bool is_stopped_ = false;  // Before the encoder had exited.
   Result<> ending_;
   std::optional<std::string> lack_;  // Of the last run.
 };

@@ -46,7 +46,7 @@ ChunkedEncoder::Options PartsRig::pushed() {
     for (const std::string& origin : tree.origins()) origins.push_back({{origin, kIngestPort}, &pusher_});
     spool_.emplace(pusher_, origins, fmt::format("{}@main", kChannel), [](std::string_view) {});
   }
-  if (receiver_) receiver_->finish(false);
+  if (receiver_) receiver_->finish(push::Exit::kFailed);
   pusher_.serve(kIngestPort, receiver_.emplace(pusher_, *spool_, "main", fmt::format("secret{}", ++runs_),
                                                push::EndsAt::kMarker));
   return {fmt::format("main.{}", runs_), receiver_->base_path(), {{pusher_.name(), kIngestPort}}};
