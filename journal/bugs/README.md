@@ -172,6 +172,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [An expired HTTPS certificate replaced a good one](expired-certificate.md)
 - [An origin that returns keeps its expired files for 70 s](expired-files-fill-a-disk.md)
 - [Sessions expired while the origins were down, and then worked again](expired-in-an-outage.md)
+- [A clip's MPD went backwards as its first segments expired](expiring-clip-moves.md)
 - [A file that could not be deleted was forgotten](failed-deletions-forgotten.md)
 - [Failed fetches counted as proof that a page was lost](failed-fetch-loses-a-page.md)
 - [A failed read made an origin delete a good copy](failed-read-deletes.md)

@@ -70,6 +70,15 @@ std::shared_ptr<const timeline::Track> narrowed(timeline::Track track,
   return std::make_shared<Track>(std::move(track));
 }
 
+// How long the segments that have expired played, if they were like the first that is left. The range began
+// within the first of them.
+Duration expired_length(const Excerpt& excerpt, const Interval& first) {
+  constexpr Duration kRounding = 2ms;  // Of dates and ranges.
+  const Duration length = first.lead->timing.duration();
+  if (excerpt.cuts.expired <= kRounding || length <= 0s) return 0s;
+  return ((excerpt.cuts.expired - kRounding) / length + 1) * length;
+}
+
 }  // namespace
 
 Result<> check_dash(const Event& event, const Master& master) {
@@ -147,6 +156,8 @@ std::optional<Excerpt> replay_excerpt(const Event& event, const timeline::TimeRa
   const std::optional<timeline::Clip> clip = clip_of(event, range, pages);
   if (!clip || progress_of(event, range) != timeline::Progress::kOver) return std::nullopt;
   Excerpt part{.event = replay_event(event, *clip, pages), .cuts = {clip->from, clip->until}};
+  if (event.level >= kLevelThree && range.start < expired_until(event, range))
+    part.cuts.expired = clip->times.start - range.start;
   timeline::IntervalReader reader(part.event, part.cuts);
   while (const std::optional<Interval> interval = reader.next()) {
     if (!interval->members.empty()) return part;
@@ -156,13 +167,21 @@ std::optional<Excerpt> replay_excerpt(const Event& event, const timeline::TimeRa
 
 Presentation replay_presentation(const Excerpt& excerpt) {
   std::vector<DashPeriod> periods = periods_of(excerpt.event, {}, {}, excerpt.cuts);
-  WallTime next;
+  const Duration expired = periods.empty() ? 0s : expired_length(excerpt, periods.front().intervals.front());
+  WallTime next(expired);
   for (DashPeriod& period : periods) {
     const Duration shift = next - period.intervals.front().start;
     period.start.presentation_time = next;
     period.start.media_time = period.intervals.front().media_time();
     for (Interval& interval : period.intervals) interval.start += shift;
     next = period.intervals.back().end_time();
+  }
+  // The first period still begins at zero, as far as its timestamps allow.
+  if (expired > 0s) {
+    auto& start = periods.front().start;
+    const Duration earlier = std::clamp(start.media_time, Duration(), expired);
+    start.presentation_time -= earlier;
+    start.media_time -= earlier;
   }
   return {std::move(periods), true, true};
 }

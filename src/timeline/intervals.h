@@ -52,6 +52,7 @@ struct Interval {
 struct Cuts {
   std::optional<MediaPlace> from;
   std::optional<MediaPlace> until;
+  Duration expired{};  // From its range's start to `from`, if the segments between are gone.
 };
 
 class IntervalReader {

@@ -90,7 +90,7 @@ struct InputPlaylist {
   std::string ladder;
   std::uint64_t bandwidth = 0;
   std::optional<Sequence> unheard;  // An entry whose parts were listed and closed before any playlist had it.
-  std::optional<Outlook> outlook;  // Since its last new entry. None below level 3.
+  std::optional<Outlook> outlook;   // Since its last new entry. None below level 3.
 
   bool operator==(const InputPlaylist&) const = default;
 
