@@ -82,7 +82,8 @@ TEST(ChannelStatus, SaysWhyAnEndMarkerHasNotEndedTheEvent) {
     rig.wait(15s);
     EXPECT_EQ(advice(), "");
     ASSERT_EQ(main.end(7), 200);
-    for (const Duration later : {Duration(15s), Duration(1h)}) {
+    // After ten minutes the marker counts, unless only an operator ends the event.
+    for (const Duration later : {Duration(15s), Duration(operator_ends ? 1h : 9min)}) {
       rig.wait(later);
       EXPECT_EQ(advice(),
                 operator_ends
