@@ -83,14 +83,10 @@ Each name links to its test. Rates are from simulation unless a row says otherwi
 - Once each: steering named a dead site first as an origin paused, one of 300 channels had not caught up after slow disks, and a few masters went unanswered in seed 9 of `--rules`.
 - ffmpeg reads only one period of a DASH clip, and exits with 0.
 - Chromium's own player puts the sound of fMP4 53 ms further off at each restart.
-- By reading, a restore forgets edges that joined after the backup, and they cannot return once their token has expired.
 - Once each: a second encoder at one fixed URL was listed on overloaded cores, a shield got three requests where two are allowed, and a DASH replay gained a period at the upgrade.
 - Once each, on overloaded cores: dash.js never started, Shaka Packager's fMP4 playlists got 409 and 412 for 77 s, and the test `RoamingPackager` failed. None has been traced or has recurred.
 - A joined edge cannot read a cached `cluster.toml` that still has a setting which 0.5.0 removed. The upgrade step avoids that.
-- With one origin left on 0.4.0, `tidewave restart` begins with a shield that cannot get ready, and was still waiting after 90 s.
-- A vote for a rule that no journal contradicts still counts at a restore. After an earlier restore that lacked it, it can undo later lifts.
 - Three slow shields that are a segment's best three [can still lower a site](slow-shields.md#the-options), in the first round of their fault.
-- [The session log](bugs/isp-features-tested.md) counted what the sockets took of a reply that its client broke off. It now counts what was acknowledged.
 - The rehearsal's guard on places in use [counts dead edges](bugs/full-house.md).
 - On overloaded cores, the overflow test of `cdn.test.mjs` found a second viewer at its full edge in 4 of 30 runs since steering's period became 3 s. The program from before failed the same way three times, under a heavier load. It is not traced. Stock Shaka Player once froze for 11.5 s there in `site-loss.test.mjs`, which allows 10.
 - A nearly empty edge sent 10 of 178 real players, who shared one address, to another site when they joined. It is [not traced](client-library.md#three-runs-of-three).
@@ -98,3 +94,8 @@ Each name links to its test. Rates are from simulation unless a row says otherwi
 - Once each, in [the last check](outside-check.md#what-is-new-and-still-open): push resumed 12.4 s after its uplink, a short silence lowered a site, a segment was above a ceiling, a restart took 2.1 s, and a cut-off edge redirected to a dead one.
 - Under a load average of about 100, two tests failed once under ThreadSanitizer, with no report from it: `AClientThatDoesNotReadGetsOneReplyAndDelaysNobody` ran out of time, and `EdgeSending.DeliversEveryByte` never saw unsent bytes. Six tests ran out of time under AddressSanitizer then. All passed on the quiet machine.
 - The default transport [slowed down as it first refused viewers](release-figures.md), in two climbs of three, and HTTP/2 with small segments costs 6 to 12% more than on b94c155a. Neither is traced.
+- The watch page drops a valid paid session if both shields are paused for 100 s after its access token has expired. If its edge is paused at an event's end, it asks only that edge for the next. An independent tester (a model) saw both in Chromium.
+- `plan --viewers 0200` is read as an octal number.
+- An independent tester (a model) saw these once each: a resumed shield took 140 MiB beyond its cache, as live fetches count only once they end; one channel's tags, within their limit, took 340 MiB at an origin; a restart closed blocking reloads that had been held for over 1 s; and ten tiny segments of sound after a leap were in neither of two adjoining `save` ranges.
+- By reading, stand-ins ignore DRM keys, an origin's loop opens a new `data_dir` itself, and name lookups read files of /etc on their loop.
+- If the random packager's push sends its tag for more uploads as often as the real one, seeds 904000910, 1000311 and 1000481 show `wrong:lowered-time`. That is not confirmed. `rare_cues` 981000164 and `takeovers` 982000784 have findings too, and are not pinned.
