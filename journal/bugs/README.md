@@ -63,6 +63,8 @@ Every developer, tester and reviewer that an entry names is a model.
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
 - [A misspelt table left a paid channel free, and tokens travelled in the clear](paid-channels-were-open.md)
 - [Parts were not counted towards `max_buffered`](parts-outgrow-the-buffer.md)
+- [Counted parts kept out the segments that they waited for](parts-keep-segments-out.md)
+- [An origin whose data folder hangs does not exit](hung-origin-does-not-exit.md)
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
 - [Short pauses of several shields pass for full links](pauses-pass-for-full-links.md)
 - [A test let GStreamer's old `playbin` hang, in about one run of 80](playbin-hangs-in-a-test.md)

@@ -7,6 +7,6 @@
 **The fix.** Parts count until they are listed or given up. While there is no room, an upload is not cut as it arrives.
 I first dropped the parts that found no room. But the whole segment may be taken a moment later, and would then have been torn. So cutting only pauses, and catches up when the upload is complete.
 
-**Cost.** With low latency, a cut-off origin holds half as many segments before it answers 503.
+**Cost.** With low latency, a cut-off origin holds half as many segments before it answers 503. The first version [caused another bug](parts-keep-segments-out.md).
 
 **Test.** `TheCopiesThatPartsAreCountTowardsTheBuffer`.

@@ -148,8 +148,7 @@ class Gateway::Parts {
         monitor(scheduler, metrics),
         left_out_report(metrics),
         outbox_(scheduler, publisher, monitor, this->settings),
-        part_outbox_(scheduler, publisher, this->settings,
-                     [this](const std::string& channel) { return has_room(channel, 1); }),
+        part_outbox_(scheduler, publisher, this->settings, std::bind_front(&Parts::has_room_for_parts, this)),
         reads_(scheduler),
         stamp_{origin, scheduler.random()} {}
 
@@ -306,11 +305,19 @@ class Gateway::Parts {
 
   // The last quarter of the buffer is for the channels with priority, if there are any.
   bool has_room(const std::string& channel, std::size_t size) const {
-    const std::size_t all = settings.max_buffered.bytes -
-                            std::min<std::size_t>(settings.max_buffered.bytes, part_outbox_.bytes());
-    return outbox_.has_room(channel, size, all / 4 * 3) ||
-           (outbox_.has_room(channel, size, all) &&
-            (settings.of(channel).priority || !settings.uses_priority()));
+    const std::size_t all = settings.max_buffered.bytes;
+    // Parts come to more than half only while they wait for whole segments, which must then get in.
+    const std::size_t in_parts = std::min(part_outbox_.bytes(), all / 2);
+    const auto fits = [&](std::size_t limit) { return outbox_.has_room(channel, size, limit, in_parts); };
+    return fits(all / 4 * 3) || (fits(all) && (settings.of(channel).priority || !settings.uses_priority()));
+  }
+
+  // Parts can wait for a whole segment, so those of open uploads must never take its room. Nor may a
+  // backup's, which wait for as long as their uploads last, take that of the parts on air.
+  bool has_room_for_parts(const std::string& channel, bool is_standing_by) const {
+    const std::size_t share = settings.max_buffered.bytes / (settings.of(channel).priority ? 2 : 4);
+    return part_outbox_.bytes() < (is_standing_by ? settings.max_buffered.bytes / 8 : share) &&
+           has_room(channel, 1);
   }
 
   tl::expected<VerifiedBody, Refusal> check_body(const http::Request& request, const Location& where) {

@@ -370,6 +370,53 @@ TEST_F(GatewayTest, TheCopiesThatPartsAreCountTowardsTheBuffer) {
   EXPECT_EQ(taken_at_once("b.m4s"), 5);
 }
 
+// Such parts may be waiting for the very segments that they would keep out.
+TEST_F(GatewayTest, PartsOfOpenUploadsLeaveRoomForWholeSegmentsAndForPriority) {
+  settings.max_buffered = {100'000};
+  settings.defaults.low_latency = true;
+  settings.channels["final"] = {.priority = true};
+  reconfigure();
+  const std::string chunk = segments::fmp4_segment({.length = 500ms, .payload = std::string(2000, 'a')});
+  std::vector<std::unique_ptr<http::BodyWatcher>> open_uploads;
+  for (int nth = 0; nth < 60; ++nth) {
+    const std::string target = fmt::format("/ingest/open{}@main.1/a.m4s", nth);
+    open_uploads.emplace_back(gateways[0]->watch_body({Method::kPut, target}))->on_body(chunk);
+  }
+  const auto is_taken = [&](std::string name, std::size_t size) {
+    channel = std::move(name);
+    return start_put("a.ts", std::string(size, 'a'))->response.status != 503;
+  };
+  EXPECT_TRUE(is_taken("match", 35'000));
+  for (int nth = 0; nth < 100; ++nth) is_taken(fmt::format("other{}", nth), 1000);
+  EXPECT_FALSE(is_taken("match", 1000));
+  EXPECT_TRUE(is_taken("final", 24'000));
+}
+
+TEST_F(GatewayTest, HoweverManyPartsWaitAWholeSegmentGetsIn) {
+  settings.max_buffered = {100'000};
+  settings.defaults.low_latency = true;
+  reconfigure();
+  const auto upload = gateways[0]->watch_body({Method::kPut, "/ingest/other@main.1/a.m4s"});
+  upload->on_body(segments::fmp4_segment({.length = 500ms, .payload = std::string(95'000, 'a')}));
+  EXPECT_EQ(put("a.ts", std::string(20'000, 'a')), 200);
+}
+
+TEST_F(GatewayTest, ABackupsPartsLeaveRoomForThoseOnAir) {
+  settings.max_buffered = {100'000};
+  settings.defaults.low_latency = true;
+  reconfigure();
+  const std::string chunk = segments::fmp4_segment({.length = 50ms, .payload = std::string(2000, 'a')});
+  const std::vector<http::Header> key{{"Authorization", "Bearer the-ingest-token"}};
+  const auto backup = gateways[0]->watch_body({Method::kPut, "/ingest/match@backup.1/a.m4s", key});
+  for (std::string so_far = chunk; so_far.size() < 40'000; so_far += chunk, wait(50ms))
+    backup->on_body(so_far);
+
+  const std::string on_air = segments::fmp4_segment({.length = 50ms, .payload = "on air"});
+  gateways[0]->watch_body({Method::kPut, "/ingest/match@main.1/a.m4s", key})->on_body(on_air);
+  wait(50ms);
+  EXPECT_TRUE(publisher.holds(on_air));
+}
+
 TEST_F(GatewayTest, AChannelMayReserveItsEndForTheOperator) {
   settings.channels["match"] = {.live_window = 8s, .operator_ends = true};
   reconfigure();

@@ -81,9 +81,11 @@ std::optional<Reason> reason_for(IngestResult::Kind kind) {
 
 }  // namespace
 
-bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t limit) const {
+bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t limit,
+                      std::size_t in_parts) const {
   const auto lanes = channels_.find(channel);
-  return bytes_ + size <= limit && (lanes == channels_.end() || lanes->second.bytes + size <= limit / 2);
+  return bytes_ + in_parts + size <= limit &&
+         (lanes == channels_.end() || lanes->second.bytes + size <= limit / 2);
 }
 
 bool Outbox::join(const PendingUpload& upload, const http::Responder& responder) {

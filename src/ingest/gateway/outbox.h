@@ -40,7 +40,7 @@ class Outbox {
       : scheduler_(scheduler), publisher_(publisher), monitor_(monitor), settings_(settings) {}
 
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
-  bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
+  bool has_room(const std::string& channel, std::size_t size, std::size_t limit, std::size_t in_parts) const;
   // Lets a master, or any upload while uploads are queuing, share the work and the reply of one that it
   // repeats.
   bool join(const PendingUpload& upload, const http::Responder& responder);

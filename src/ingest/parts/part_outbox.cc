@@ -15,7 +15,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
         hints_{.is_sent_to_all = start.is_sent_to_all} {}
 
   void take(std::string_view so_far) {
-    if (outbox_.has_room_(fact_.channel) && cut(so_far, false) && !is_standing_by_) start();
+    if (outbox_.has_room_(fact_.channel, is_standing_by_) && cut(so_far, false) && !is_standing_by_) start();
   }
 
   void complete(std::string_view body, Then then) {

@@ -23,7 +23,7 @@ class PartOutbox {
   };
 
   // While a channel has no room, its uploads are cut only once they are complete.
-  using HasRoom = std::function<bool(const std::string& channel)>;
+  using HasRoom = std::function<bool(const std::string& channel, bool is_standing_by)>;
   PartOutbox(Scheduler& scheduler, Publisher& publisher, const Settings& settings, HasRoom has_room)
       : scheduler_(scheduler), publisher_(publisher), settings_(settings), has_room_(std::move(has_room)) {}
 
