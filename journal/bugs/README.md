@@ -475,6 +475,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [An origin restarted into a `data_dir` that it could not use](restart-into-a-bad-folder.md)
 - [`restart` went into a version that only the hosts had](restart-into-another-version.md)
 - [One client that keeps starting again takes the places of many](restart-loop-takes-places.md)
+- [An edge that restarted at a full house took too many viewers (partly open)](restart-overfills.md)
 - [`restart` stopped a joined edge that could not start again](restart-strands-joined-edge.md)
 - [Restart cases that an earlier release got right had been deleted or bent](restart-tests-deleted.md)
 - [A restart with fewer `loops` reset the connections that waited](restart-with-fewer-loops.md)

@@ -64,6 +64,8 @@ class RunningEdge final : public Edge {
     if (ports_.cache_disk != nullptr)
       segments_.filler().use_disk(*ports_.cache_disk, configuration_->settings.disk.cache_disk.bytes);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
+    // Newcomers who have waited at a kept port come before the first tick. Nothing has been measured yet.
+    sessions_.begin_with(overload::Controller(workers_.size()).decide(situation(), loop_.now()).allowance);
   }
 
   http::Handler& worker(std::size_t loop) override { return *workers_.at(loop); }

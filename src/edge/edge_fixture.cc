@@ -94,6 +94,7 @@ void EdgeFixture::add_edge(const Member& member, const std::optional<std::string
   TestEdge& made = *edges.emplace_back(std::make_unique<TestEdge>(host));
   made.configuration = {
       .name = name.value_or(member.name), .site = member.site, .keys = {{"session key"}, {"entry key"}}};
+  made.configuration.settings = first_settings;
   made.edge = Edge::start(
       {.loops = {&host, &host},
        .shields = host,

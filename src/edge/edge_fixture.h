@@ -113,6 +113,7 @@ class EdgeFixture : public testing::Test {
   sim::Host& shield_host = world.add_host("shield");
   StandInShield shield;
   Fleet fleet;
+  decltype(Configuration::settings) first_settings;  // Of the edges that are added from now on.
   std::vector<std::unique_ptr<TestEdge>> edges;
   std::size_t current = 0;
   IpAddress client;

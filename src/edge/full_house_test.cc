@@ -72,6 +72,12 @@ class FullHouse : public EdgeFixture {
     playing_.pop_back();
     return fmt::format("leaves=match/{}&", parse_route(playlist).token);
   }
+  // Another process takes the edge's place, and has had no time to run.
+  void restart() {
+    first_settings = here().configuration.settings;
+    add_edge({"a again", {"a again", 80}, "north"}, here().configuration.name);
+    current = edges.size() - 1;
+  }
   void require_entry() {
     reconfigure([](Configuration& configuration) {
       configuration.channels["match"].require_entry = true;
@@ -98,6 +104,28 @@ class FullHouse : public EdgeFixture {
 
   std::vector<std::string> playing_;
 };
+
+TEST_F(FullHouse, NewcomersWhoWaitAtAnEdgesStartGetNoMoreThanItsPlaces) {
+  restart();
+  std::vector<std::shared_ptr<Answer>> answers;
+  for (client.bytes.back() = 0; client.bytes.back() < 60; ++client.bytes.back())
+    answers.push_back(ask(kMaster));
+  world.run_for(2s);
+  EXPECT_EQ(
+      std::ranges::count(answers, 200, [](const auto& answer) { return answer->response.value().status; }),
+      17);
+}
+
+TEST_F(FullHouse, AnEdgeThatRestartsKeepsItsViewersPlaces) {
+  ASSERT_EQ(admitted_of(17), 17);
+  restart();
+  world.run_for(200ms);
+  admitted_of(17);
+  play_a_round();
+  world.run_for(200ms);
+  EXPECT_KNOWN_ISSUE("restart-overfills", here().edge->status().figures.at("viewers"),
+                     /*wanted=*/testing::Le(17), /*today=*/testing::Le(34));
+}
 
 TEST_F(FullHouse, OtherChannelsLeaveAReserveVacant) {
   reconfigure([](Configuration& configuration) { configuration.channels["final"].reserve = "70%"; });

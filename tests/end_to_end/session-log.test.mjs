@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { readFile, rename, writeFile } from "node:fs/promises";
+import { readFile, rename, rm, writeFile } from "node:fs/promises";
 import http from "node:http";
 import http2 from "node:http2";
 import { describe, test } from "node:test";
@@ -157,6 +157,15 @@ describe("the session log", { concurrency: true }, () => {
     await until("the records", async () => (await counted(edge, "written")) === 3);
     assert.equal(await counted(edge, "dropped"), 0);
     assert.match(await cluster.command("status"), /edge-0.* recovered 3 records of its `session_log`/);
+
+    // As if the disk had been too full for the draft.
+    await join(2);
+    await edge.kill();
+    await rm(draft);
+    edge.start();
+    await edge.ready();
+    await until("the loss to be counted", async () => (await counted(edge, "dropped")) === 2);
+    assert.match(await cluster.command("status"), /edge-0.* lost 2 records of its `session_log`/);
 
     await join(1);
     await edge.child?.stop("SIGTERM");

@@ -231,6 +231,11 @@ double SessionTable::share_that_cannot_move() const {
   return cannot_move_;
 }
 
+void SessionTable::begin_with(const Allowance& allowance) {
+  const std::lock_guard lock(mutex_);
+  allowance_ = allowance;
+}
+
 void SessionTable::allow(const Allowance& allowance, Instant now) {
   const std::lock_guard lock(mutex_);
   allowance_ = allowance;

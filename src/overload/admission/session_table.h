@@ -91,6 +91,8 @@ class SessionTable {
   bool counts(SessionId session) const;
   // Whether a redirect could take this viewer to another edge. A sample of the viewers is enough.
   void note_mobility(SessionId session, bool can_move);
+  // Holds until the first tick.
+  void begin_with(const Allowance& allowance);
   // Also frees the places of those who have left. Call it every tick.
   void allow(const Allowance& allowance, Instant now);
   // Other channels' newcomers may not take these shares of the places. Their viewers stay, whatever they
