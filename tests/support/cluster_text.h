@@ -19,6 +19,7 @@ inline std::string cluster_text(std::string_view tables = "", std::string_view i
                      .host = name,
                      .site = role == Role::kEdge ? "pier" : "",
                      .port = 1,
+                     .tls_port = static_cast<std::uint16_t>(role == Role::kEdge ? 4 : 0),
                      .peer_port = static_cast<std::uint16_t>(role == Role::kOrigin ? 2 : 0),
                      .admin_port = 3,
                      .data_dir = role == Role::kOrigin ? "data" : ""});
