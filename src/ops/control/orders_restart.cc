@@ -196,8 +196,13 @@ Result<> Orders::restart_in_turn(const NodeList& nodes) {
         "them all",
         kVersion, names_of(unlike));
   }
-  // The other origins cannot start without it, so no other node would get ready.
-  if (const NodeList odd = only(unlike, Role::kOrigin); !odd.empty() && roll.answering != odd) {
+  // The other origins cannot start without it. Unless they run already, no other node would get ready.
+  const auto works = [](const NodeReport& report) {
+    return can_run_beside(report) && report.waiting_for.empty();
+  };
+  if (const NodeList odd = only(unlike, Role::kOrigin);
+      !odd.empty() && roll.answering != odd &&
+      those_that(cluster_.with_role(Role::kOrigin), works).size() < 2) {
     return fail(
         "nothing was restarted, as version {0} cannot run beside that of {1}: install it there, and run "
         "`tidewave restart {1}` first",

@@ -107,12 +107,27 @@ TEST_F(Waiting, ARestartedOriginIsNotBackWhileAnotherHasAnUploadFromBefore) {
 
 TEST_F(Waiting, AnOriginThatSharesNoLevelMustBeRestartedBeforeAnyOtherNode) {
   Orders orders = with([&](NodeReport& report) {
-    if (report.name == "origin-2" && ordered_.empty()) report.newest_level = 0;
+    if (!ordered_.empty()) return;
+    if (report.name == "origin-2") report.newest_level = 0;
+    if (report.name != "origin-0" && report.name != "origin-1") return;
+    report.waiting_for = "origin-2";
+    report.status.hindrances.push_back({Hindrance::Kind::kAwaitsPeer, "origin-2"});
   });
   ASSERT_THAT(error_of(orders.restart_in_turn(named("shield-0"))),
               HasSubstr("`tidewave restart origin-2` first"));
   EXPECT_THAT(ordered_, testing::IsEmpty());
   EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-2"))), "no error");
+}
+
+TEST_F(Waiting, AnOriginThatTheOtherTwoDoWithoutHoldsUpNoRestart) {
+  Orders orders = with([&](NodeReport& report) {
+    if (report.name != "origin-2") return;
+    report.newest_level = 0;
+    report.waiting_for = "the other origins";
+  });
+  for (const char* name : {"edge-0", "shield-0"})
+    EXPECT_EQ(error_of(orders.restart_in_turn(named(name))), "no error");
+  EXPECT_THAT(ordered_, testing::IsSupersetOf({"edge-0", "shield-0"}));
 }
 
 TEST_F(Waiting, NothingIsRestartedOnAProgramThatDoesNotSpeakTheLevel) {
