@@ -26,3 +26,15 @@ Evicting the oldest name instead was rejected, as a thief could then evict the r
 **Tests.** `Joining.CopiesOfAMembersFolderAddOneEdgeAtMostOnceItsTokenHasExpired` and `AMemberThatMovesTwiceWithinALeaseWaitsAndGetsIn`.
 
 **Cost.** That wait lasts up to a lease. Machines whose image has one `--dir` cannot move after their token has expired.
+
+## Still open
+
+**Found by** an independent tester (a model) of that fix. The program did the same before it.
+
+**How to see it.** Invite with `--max-edges 1 --expires 10s --lease 30s`, and let an edge join with a `--dir`. After the token has expired, kill the edge, and start it with that `--dir` and another `--host`.
+It is told that the limit has been reached. Once its old name has left, it is told that the token has expired, and never gets in. With `--max-edges 2` it served at each of three new addresses.
+
+**Cause.** The old name takes the last place, and is also the only proof that the key was a member's. Keeping that name alive would never free the place.
+A fix must either put the new name in place of the old in one entry, or admit the key of an edge that has just left.
+
+**Test.** `Joining.AMemberOfAFullTokenThatHasExpiredCanMove` is expected to fail.

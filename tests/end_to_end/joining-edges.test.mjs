@@ -11,6 +11,7 @@ import { HlsJs, openPage } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { ask, listed } from "./support/edge.mjs";
 import { Fleet, nodesIn } from "./support/fleet.mjs";
+import { expectKnownIssue } from "./support/known_issue.mjs";
 import { Operator, printed } from "./support/operator.mjs";
 import { Workspace, freePorts, until } from "./support/process.mjs";
 import { testCardCommand } from "./support/test-card.mjs";
@@ -383,4 +384,43 @@ test("a joined edge keeps a restore from running", async (t) => {
   edge.process.kill("SIGSTOP");
   assert.match(await fleet.run(`restore ${origin.host}/data/origin-0`, 1), /still running: north-/);
   edge.process.kill("SIGCONT");
+});
+
+test("a joined edge of which only the viewers' port answers keeps a restore from running", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  const { operator } = fleet;
+  await fleet.init();
+  await fleet.start();
+  await operator.run(
+    `tidewave invite --config ${fleet.config} --site north --networks 127.0.0.0/8 > north.token`,
+  );
+  const { host, port } = await fleet.node("shield-0");
+  const join = async (/** @type {number} */ basePort) => {
+    const edge = operator.start(
+      `tidewave edge --join https://${host}:${port} --token-file north.token --dir edge --host ${fleet.net}.21 ` +
+        `--viewer-port ${port} --base-port ${basePort}`,
+    );
+    const isReady = () =>
+      ask(`http://${fleet.net}.21:${basePort + 1}/readyz`).then(
+        ({ status }) => status === 200,
+        () => false,
+      );
+    await until("the edge", async () => !edge.running || (await isReady()));
+    assert.ok(edge.running, edge.output);
+    return edge;
+  };
+  const first = await join(Number(port));
+  const origin = await fleet.node("origin-0");
+  await fleet.running.get("origin-0")?.stop();
+  await operator.run(`cp -r ${origin.host}/${origin.data_dir} backup`);
+  // Its other ports in the backup then refuse connections, as they would behind a firewall.
+  await first.stop();
+  await join(Number(port) + 5);
+  await Promise.all([...fleet.running.values()].map((node) => node.stop()));
+  const restore = operator.start(`tidewave restore backup --undo-rules --config ${origin.host}/cluster.toml`);
+  await until("the restore", () => !restore.running);
+  expectKnownIssue(t, "restore-beside-a-hidden-edge", restore.output, {
+    wanted: (output) => /still running: north-/.test(output),
+    today: (output) => /has the backup/.test(output),
+  });
 });

@@ -10,6 +10,7 @@
 #include "node/join/client.h"
 #include "node/join/servers.h"
 #include "support/cluster_text.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -643,6 +644,23 @@ TEST_F(Joining, AMemberThatMovesTwiceWithinALeaseWaitsAndGetsIn) {
     EXPECT_EQ(join(moved), "welcome");
   }
   EXPECT_THAT(members(), ElementsAre("10.0.0.2", "10.0.0.3"));
+}
+
+TEST_F(Joining, AMemberOfAFullTokenThatHasExpiredCanMove) {
+  invite("brief", 1, 5s);
+  Newcomer& first = running_edge("10.0.0.1", "brief");
+  trio.world.run_for(kLease);
+  first.host.kill();
+  Newcomer& moved = machine("10.0.0.2", "brief");
+  moved.secret = first.secret;
+  // As its unit would restart it.
+  std::string outcome = join(moved);
+  for (int start = 0; start < 3 && outcome != "welcome"; ++start) {
+    trio.world.run_for(kLease / 2);
+    outcome = join(moved);
+  }
+  EXPECT_KNOWN_ISSUE("moved-edge-of-a-full-token", outcome, /*wanted=*/testing::Eq("welcome"),
+                     /*today=*/HasSubstr("has expired"));
 }
 
 TEST_F(Joining, OneOriginsWrongClockNeitherStopsAJoinNorDestroysAToken) {
