@@ -26,7 +26,7 @@ async function timed(work) {
 }
 
 test("access", async (t) => {
-  const toml = `[channels.paid]\nrequire_entry = true
+  const toml = `[channels.free]\n[channels.paid]\nrequire_entry = true
     revoke_key_sha256 = "${createHash("sha256").update("key").digest("hex")}"\n`;
   const cluster = await Cluster.start(t, { edges: 2, toml });
   const [paid] = await Promise.all(["paid", "free"].map((name) => RandomChannel.start(cluster, name)));

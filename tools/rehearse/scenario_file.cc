@@ -37,6 +37,9 @@ void read_fleet(TableReader table, Scenario& scenario) {
   }
   read_settings(table.table("channels"), config::channel_schema(), scenario.channel_settings);
   read_settings(table.table("match"), config::channel_schema(), scenario.match_settings);
+  // Side channels have no tables, and would be closed beside a paid match.
+  if (scenario.match_settings.contains("require_entry"))
+    scenario.channel_settings.emplace("require_entry", false);
   table.finish();
 }
 
