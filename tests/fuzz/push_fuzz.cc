@@ -71,7 +71,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                                   [](const auto& /*reply*/) {});
     world.run_for(300ms);
   }
-  receiver.finish(Exit::kFinished);
+  receiver.finish(push::Exit::kFinished);
   const bool is_drained = world.run_until([&] { return spool.is_drained(); }, 1min);
   // This origin takes everything, so only the encoder can have lost something.
   const Result<> outcome = spool.outcome();
