@@ -40,6 +40,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A change was decided twice after a snapshot](change-made-twice.md)
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
 - [A crowd of cold rewinds collapsed, and never drained](cold-rewinds-collapse.md)
+- [DASH ends a break too early after a jump of dates](cue-before-a-jump-of-dates.md)
 - [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
 - [`apply` took files that stopped viewers, and refused some that were needed](files-that-stop-viewers.md)
 - [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
@@ -631,6 +632,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A player with too little buffered stalls when an edge goes silent](too-little-buffered.md)
 - [A cluster took more channels than it could publish in time](too-many-channels.md)
 - [A torn segment is listed longer than it is](torn-segment-overstated.md)
+- [A takeover dropped true ad cues as repeats](true-cues-taken-for-repeats.md)
 - [MPEG-TS was listed under an fMP4 init segment](ts-under-map.md)
 - [Two commands at once stopped two origins, or lost a key](two-commands-at-once.md)
 - [Two processes of one edge sent playlists backwards](two-processes-of-one-edge.md)

@@ -3,6 +3,7 @@
 
 #include "base/text.h"
 #include "manifest/mpd_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::timeline {
 namespace {
@@ -88,6 +89,19 @@ TEST(MpdCues, ThatWereDueBeforeASkippedDateAreNotRepeated) {
   match.restart();
   match.publish(3, [&](AddSegment& each) { each.date = WallTime(each.number * 2s + 4s); });
   EXPECT_THAT(cues_in(match), ElementsAre("0:5 /DAg"));
+}
+
+TEST(MpdCues, EndABreakBeforeItsStartIfTheDatesJumpWithinIt) {
+  Fmp4Broadcast match;
+  publish_with(match, break_of(2, 6, kBreakOut));
+  match.publish(4, [&](AddSegment& each) {
+    each.date = WallTime(each.number * 2s + 40s);
+    if (each.number == 4) each.markers = {break_of(2, 6, kBreakIn)};
+  });
+  const std::vector<std::string> cues = cues_in(match);
+  ASSERT_THAT(cues, testing::Contains("0:2 /DAg"));
+  EXPECT_KNOWN_ISSUE("cue-before-a-jump-of-dates", std::ranges::count(cues, "0:0 /DAh") > 0, /*wanted=*/false,
+                     /*today=*/true);
 }
 
 TEST(MpdCues, ThatOneRenditionListsLateCountOnce) {

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "base/text.h"
 #include "hls/attributes.h"
+#include "ingest/sequencer/cue_meaning.h"
 
 namespace tidewave::ingest::sequencer {
 namespace {
@@ -15,36 +17,6 @@ std::string_view style_of(const timeline::Marker& marker) {
   const std::string_view tag = take_until(line, ':');
   if (tag == "#EXT-X-CUE-OUT" || tag == "#EXT-X-CUE-IN") return "#EXT-X-CUE";
   return tag.ends_with("-SCTE35") ? tag : "";
-}
-
-// What a splice_info_section orders, without the numbers and times in which encoders differ: its command,
-// whether it cancels or leaves the network, and its segmentation types (SCTE 35, 9.6, 9.7.3 and 10.3.3).
-std::vector<std::size_t> orders_in(std::string_view section) {
-  constexpr std::size_t kSpliceInsert = 5;
-  constexpr std::size_t kSegmentationDescriptor = 2;
-  const auto byte = [&](std::size_t at) -> std::size_t {
-    return at < section.size() ? static_cast<unsigned char>(section[at]) : 0;
-  };
-  if (byte(13) == kSpliceInsert) return {kSpliceInsert, byte(18) >> 7, byte(19) >> 7};
-  std::vector<std::size_t> orders{byte(13)};
-  const std::size_t loop = 14 + (byte(11) % 16 * 256) + byte(12);
-  const std::size_t end = std::min(loop + 2 + (byte(loop) * 256) + byte(loop + 1), section.size());
-  for (std::size_t at = loop + 2; at < end; at += 2 + byte(at + 1)) {
-    if (byte(at) != kSegmentationDescriptor || byte(at + 10) >> 7 == 1) continue;
-    const std::size_t components = (byte(at + 11) & 0x80) == 0 ? 1 + (6 * byte(at + 12)) : 0;
-    const std::size_t upid = at + 12 + components + ((byte(at + 11) & 0x40) == 0 ? 0 : 5);
-    orders.push_back(byte(upid + 2 + byte(upid + 1)));
-  }
-  return orders;
-}
-
-// Equal for two encoders' markers of one cue.
-std::pair<std::string_view, std::vector<std::size_t>> meaning_of(const timeline::Marker& marker) {
-  std::string_view value = marker.line;
-  const std::string_view tag = take_until(value, ':');
-  if (!tag.ends_with("-SCTE35")) return {tag, {}};
-  const hls::Attributes attributes = hls::Attributes::parse(value).value_or(hls::Attributes());
-  return {tag, orders_in(from_base64(attributes.find("CUE").value_or(value)).value_or(""))};
 }
 
 struct ListedCue {
@@ -68,33 +40,65 @@ std::deque<ListedCue> cues_of_last(Duration span, const timeline::Track& slots) 
   return cues;
 }
 
+// Whether it began a break that has had its stated length, so that the same words begin the next.
+bool has_run_out(const ListedCue& cue) {
+  std::string_view value = cue.marker->line;
+  if (!take_prefix(value, "#EXT-X-CUE-OUT:")) return false;
+  const hls::Attributes attributes = hls::Attributes::parse(value).value_or(hls::Attributes());
+  const double seconds = parse_number<double>(attributes.find("DURATION").value_or(value)).value_or(0);
+  return seconds > 0 && to_seconds(cue.age + kTolerance) >= seconds;
+}
+
+// Whether its date shows that the track never had its time, as when the backup is ahead.
+bool is_dated_after(const Slot& last, const PlaylistEntry& entry) {
+  return last.date && entry.date && *entry.date + entry.duration / 2 > *last.date + last.duration;
+}
+
 }  // namespace
 
-void drop_listed_cues(const timeline::Track& slots, const Period& takeover, Duration error,
-                      InputPlaylist& feed) {
+void drop_listed_cues(const timeline::Track& slots, const Period& takeover,
+                      std::optional<Duration> locked_error, InputPlaylist& feed) {
+  const Duration error = locked_error.value_or(kLongestAwaited);
   std::deque<ListedCue> listed = cues_of_last(2 * kMostLag + error, slots);
   for (auto& [sequence, pending] : feed.pending) {
     if (!pending.start) continue;
     const Duration age = takeover.start - *pending.start;
-    if (age <= pending.entry.duration / 2) break;
+    if (age <= pending.entry.duration / 2 || (!locked_error && is_dated_after(slots.newest(), pending.entry)))
+      break;
     std::erase_if(pending.entry.markers, [&](const timeline::Marker& marker) {
-      const auto same = std::ranges::find_if(listed, [&](const ListedCue& cue) {
-        return std::chrono::abs(cue.age - age) < error && meaning_of(*cue.marker) == meaning_of(marker);
-      });
+      const std::string meaning = meaning_of_cue(marker.line);
+      const auto is_near = [&](const ListedCue& cue) { return std::chrono::abs(cue.age - age) < error; };
+      const auto is_alike = [&](const ListedCue& cue) { return meaning_of_cue(cue.marker->line) == meaning; };
+      auto same = std::ranges::find_if(
+          listed, [&](const auto& cue) { return is_near(cue) && *cue.marker == marker; });
+      if (same == listed.end())
+        same = std::ranges::find_if(listed, [&](const auto& cue) { return is_near(cue) && is_alike(cue); });
       if (same == listed.end()) return false;
-      listed.erase(same);
+      // Cues keep their order, so no later one can repeat those before this.
+      ++same;
+      listed.erase(std::remove_if(listed.begin(), same, is_alike), same);
       return true;
     });
   }
 }
 
-bool is_in_force(const timeline::Track& slots, const Period& takeover, const timeline::Marker& marker) {
-  if (style_of(marker).empty()) return false;
+void drop_cues_in_force(const timeline::Track& slots, const Period& takeover,
+                        const std::vector<timeline::Marker>& before, std::vector<timeline::Marker>& markers) {
+  if (markers.empty()) return;
   const std::deque<ListedCue> listed = cues_of_last(kLongestAwaited, slots);
-  const auto last = std::find_if(listed.rbegin(), listed.rend(), [&](const ListedCue& cue) {
-    return style_of(*cue.marker) == style_of(marker);
+  // After a marker that stays, the old source's last of that style is in force no more.
+  std::set<std::string> superseded;
+  for (const timeline::Marker& marker : before) superseded.emplace(style_of(marker));
+  std::erase_if(markers, [&](const timeline::Marker& marker) {
+    const std::string style(style_of(marker));
+    if (style.empty() || superseded.contains(style)) return false;
+    const auto last = std::find_if(listed.rbegin(), listed.rend(),
+                                   [&](const ListedCue& cue) { return style_of(*cue.marker) == style; });
+    if (last != listed.rend() && last->period < takeover.id && *last->marker == marker && !has_run_out(*last))
+      return true;
+    superseded.insert(style);
+    return false;
   });
-  return last != listed.rend() && last->period < takeover.id && *last->marker == marker;
 }
 
 }  // namespace tidewave::ingest::sequencer

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/text.h"
+#include "ingest/sequencer/cue_meaning.h"
 #include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
@@ -41,6 +42,10 @@ class CuesAtTakeovers : public testing::Test, public Rig {
   Encoder backup{.rig = this, .content = "b", .label = "@backup.1"};
 };
 
+std::string marker_with(std::string_view section) {
+  return "#EXT-OATCLS-SCTE35:" + to_base64(from_hex(section).value_or(""));
+}
+
 // A splice_insert, or a time_signal with a segmentation descriptor for a provider's placement opportunity.
 std::string cue(int event, bool is_out, bool is_signal = false) {
   const std::string hex =
@@ -48,7 +53,16 @@ std::string cue(int event, bool is_out, bool is_signal = false) {
           ? fmt::format("FC302700000000000000FFF00506FE000000000011020F43554549{:08X}7FBF0000{}0000", event,
                         is_out ? "34" : "35")
           : fmt::format("FC301B00000000000000FFF00A05{:08X}7F{}000000000000", event, is_out ? "DF" : "5F");
-  return "#EXT-OATCLS-SCTE35:" + to_base64(from_hex(hex).value_or(""));
+  return marker_with(hex + "00000000");
+}
+
+TEST(CueMeaning, OfASectionThatIsCutShortIsItsOwnLine) {
+  for (const bool is_signal : {false, true}) {
+    const std::string whole = cue(1, true, is_signal);
+    EXPECT_EQ(sequencer::meaning_of_cue(whole), sequencer::meaning_of_cue(cue(2, true, is_signal)));
+    for (std::size_t size = whole.find(':') + 1; size < whole.size(); size += 4)
+      EXPECT_EQ(sequencer::meaning_of_cue(whole.substr(0, size)), whole.substr(0, size));
+  }
 }
 
 class OwnWords : public CuesAtTakeovers, public testing::WithParamInterface<bool> {};
@@ -68,6 +82,76 @@ TEST_P(OwnWords, OfABackupEndABreakWhoseEndTheMainNeverReached) {
   play(10, 16, 2);
   ASSERT_THAT(listed(0), HasSubstr("m9 | b12"));
   EXPECT_THAT(markers(), ElementsAre("8 " + main.tags[8], "10 " + backup.tags[10]));
+}
+
+// The two ends of a break.
+class OtherForms : public CuesAtTakeovers, public testing::WithParamInterface<std::array<std::string, 2>> {};
+
+std::array<std::string, 2> signals(std::string_view head) {
+  const auto with = [&](int type) {
+    return marker_with(
+        fmt::format("{}06FE000000000011020F43554549000000017FBF0000{}000000000000", head, type));
+  };
+  return {with(34), with(35)};
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    UnstatedLengthEncryptedHexadecimalAndAdobe, OtherForms,
+    testing::Values(signals("FC302700000000000000FFFFFF"),
+                    std::array{marker_with("FC301600820000000000FFF0059A0102030405060708090A0B"),
+                               marker_with("FC301600820000000000FFF0059A1112131415161718191A1B")},
+                    std::array<std::string, 2>{"#EXT-OATCLS-SCTE35:0xFC3034", "#EXT-OATCLS-SCTE35:0xFC3035"},
+                    std::array<std::string, 2>{R"(#EXT-X-CUE:TYPE="SpliceOut",ID=1)",
+                                               R"(#EXT-X-CUE:TYPE="SpliceIn",ID=1)"}));
+
+TEST_P(OtherForms, EndABreakWhoseEndTheMainNeverReached) {
+  main.tags = backup.tags = {{8, GetParam()[0]}, {10, GetParam()[1]}};
+  play(10, 16, 2);
+  EXPECT_THAT(markers(), ElementsAre("8 " + main.tags[8], "10 " + main.tags[10]));
+}
+
+TEST_P(OwnWords, AreNotNeededToTellShortAdsApart) {
+  for (const int number : {7, 9, 10}) main.tags[number] = cue(number, true, GetParam());
+  backup.tags = main.tags;
+  play(10, 16, 2);
+  EXPECT_THAT(markers(), ElementsAre("7 " + main.tags[7], "9 " + main.tags[9], "10 " + main.tags[10]));
+}
+
+TEST_F(CuesAtTakeovers, KeepTheNextShortAdThatHasItsOwnNumberInTheBreak) {
+  for (const int number : {7, 10}) {
+    main.tags[number] = backup.tags[number] = marker_with(fmt::format(
+        "FC302700000000000000FFF00506FE000000000011020F43554549{0:08X}7FBF000030{0:02X}0000000000", number));
+  }
+  play(10, 16, 2);
+  EXPECT_THAT(markers(), ElementsAre("7 " + main.tags[7], "10 " + main.tags[10]));
+}
+
+TEST_F(CuesAtTakeovers, KeepTheNextShortAdWhoseDateTheMainNeverReached) {
+  for (int number = 0; number < 18; ++number) {
+    main.tags[number] = fmt::format("#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:{:02}.000Z", number * 2);
+    if (number == 7 || number == 10) main.tags[number] += '\n' + cue(number, true, true);
+  }
+  backup.tags = main.tags;
+  play(10, 16, 2);
+  EXPECT_THAT(markers(), ElementsAre("7 " + cue(7, true, true), "10 " + cue(10, true, true)));
+}
+
+TEST_F(CuesAtTakeovers, LoseTheNextShortAdThatNothingTellsFromTheLast) {
+  main.tags = backup.tags = {{7, cue(7, true, true)}, {10, cue(10, true, true)}};
+  play(10, 16, 2);
+  EXPECT_KNOWN_ISSUE("short-ads-at-a-takeover", markers().size(), /*wanted=*/2U, /*today=*/1U);
+}
+
+TEST_F(CuesAtTakeovers, BeginABreakWhenTheLastHasRunOutInTheSameWords) {
+  main.tags = backup.tags = {{6, "#EXT-X-CUE-OUT:6"}, {9, "#EXT-X-CUE-OUT:6"}};
+  play(8, 14);
+  EXPECT_THAT(markers(), ElementsAre("6 #EXT-X-CUE-OUT:6", "9 #EXT-X-CUE-OUT:6"));
+}
+
+TEST_F(CuesAtTakeovers, BeginABreakWhereTheLastEndsInTheSameWords) {
+  main.tags = backup.tags = {{6, "#EXT-X-CUE-OUT:6"}, {9, "#EXT-X-CUE-IN\n#EXT-X-CUE-OUT:6"}};
+  play(8, 14);
+  EXPECT_THAT(markers(), ElementsAre("6 #EXT-X-CUE-OUT:6", "9 #EXT-X-CUE-IN", "9 #EXT-X-CUE-OUT:6"));
 }
 
 TEST_F(CuesAtTakeovers, AreNotRepeatedByABackupThatLags) {

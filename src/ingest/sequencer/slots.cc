@@ -334,11 +334,8 @@ class SlotWriter {
       std::erase_if(pending.entry.markers,
                     [&](const timeline::Marker& marker) { return has_cue(*last(), marker); });
     }
-    if (spot_.period.cause == Period::Cause::kTakeover) {
-      std::erase_if(pending.entry.markers, [&](const timeline::Marker& marker) {
-        return is_in_force(slots(), spot_.period, marker);
-      });
-    }
+    if (spot_.period.cause == Period::Cause::kTakeover)
+      drop_cues_in_force(slots(), spot_.period, markers, pending.entry.markers);
     std::ranges::move(std::exchange(pending.entry.markers, {}), std::back_inserter(markers));
     if (const Slot* before = markers.empty() ? nullptr : last_of_other_run();
         before != nullptr && before->date && pending.entry.date)

@@ -131,8 +131,8 @@ class Cursor {
   // Those whose time the track has listed, or that are from before the period.
   void pass_old_entries() {
     if (track_ != nullptr && feed_ != nullptr && is_at_start_ && period_->cause == Cause::kTakeover)
-      drop_listed_cues(context_.slots(*track_), *period_, is_locked(*period_) ? 2 * half() : kLongestAwaited,
-                       *feed_);
+      drop_listed_cues(context_.slots(*track_), *period_,
+                       is_locked(*period_) ? std::optional(2 * half()) : std::nullopt, *feed_);
     while (track_ != nullptr && front() != nullptr && !is_sequel()) {
       const SegmentTimes mark = front_mark();
       if (front()->start ? !is_old(mark) || is_off_air(mark) : !first_ready(*feed_)) return;
