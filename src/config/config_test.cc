@@ -132,6 +132,14 @@ TEST(Config, APaidChannelNeedsHttpsOrAProxyAtEveryEdgeThatIsNotOnLoopback) {
   EXPECT_TRUE(check_stored_values(free, "final", {{"require_entry", false}}));
 }
 
+TEST(Config, AJoinedEdgeWithoutHttpsHoldsUpNoChangeOfAPaidChannel) {
+  Cluster cluster = parse("c.toml", sample()).value();
+  cluster.nodes.push_back({.name = "joined", .role = Role::kEdge, .host = "192.0.2.1"});
+  EXPECT_FALSE(check_stored_values(cluster, "final", {{"require_entry", true}}));
+  cluster.nodes.back().joined_cell.emplace();
+  EXPECT_TRUE(check_stored_values(cluster, "final", {{"require_entry", true}}));
+}
+
 TEST(Config, SomeOfAChannelsDefaultsFollowFromItsOtherSettings) {
   using Texts = std::vector<std::string>;
   Cluster cluster{.channel_defaults = {{"require_entry", true}, {"sources", Texts{"main", "backup"}}},

@@ -31,7 +31,8 @@ Result<> check_is_named(const Cluster& cluster, const std::string& channel) {
 Result<> check_tokens_are_encrypted(const Cluster& cluster) {
   std::shared_ptr<const overload::Directory> directory;
   for (const NodeConfig& node : cluster.nodes) {
-    if (!faces_viewers(node.role) || node.tls_port != 0 || is_loopback_host(node.host)) continue;
+    if (!faces_viewers(node.role) || node.joined_cell || node.tls_port != 0 || is_loopback_host(node.host))
+      continue;
     if (!directory) directory = std::make_shared<const overload::Directory>(cluster.directory());
     if (edge::is_behind_tls_proxy({.name = node.name,
                                    .site = node.site,

@@ -14,7 +14,8 @@ bool closes_unnamed_channels(const Cluster& cluster);
 // Fails if they would close this one.
 Result<> check_is_named(const Cluster& cluster, const std::string& channel);
 
-// Fails if viewers could reach an edge or a router only by plain HTTP.
+// Fails if viewers could reach a listed edge or router only by plain HTTP. No change of the file can mend one
+// that has joined by itself, and that refuses such tokens on its own.
 Result<> check_tokens_are_encrypted(const Cluster& cluster);
 
 }  // namespace tidewave::config
