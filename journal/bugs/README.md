@@ -63,6 +63,8 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Commands brought old keys, certificates and files back](old-keys-came-back.md)
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
 - [A misspelt table left a paid channel free, and tokens travelled in the clear](paid-channels-were-open.md)
+- [One joined edge without HTTPS blocked every change of a paid channel](joined-edge-blocked-the-api.md)
+- [A stale folder has two ways past the origins' memory of withdrawn keys](two-ways-past-the-origins.md)
 - [Parts were not counted towards `max_buffered`](parts-outgrow-the-buffer.md)
 - [Counted parts kept out the segments that they waited for](parts-keep-segments-out.md)
 - [An origin whose data folder hangs does not exit](hung-origin-does-not-exit.md)

@@ -286,3 +286,34 @@ test("a restore that undoes later rules, and the certificate of joined edges", a
   await fleet.run("apply");
   await until("the new one", async () => (await read("joined/secrets/https.pem")) === renewed);
 });
+
+test("a restart on an export of a folder that has missed the withdrawal of a key", async (t) => {
+  const { fleet, operator, replace, second } = await runningFleet(t, { applies: false });
+  const origin = await fleet.node("origin-0");
+  const upload = () =>
+    until("a verdict on the key", async () => {
+      const { status } = await fetch(`http://${origin.host}:${origin.port}/ingest/final@main.1/0.ts`, {
+        method: "PUT",
+        headers: { Authorization: "Bearer leaked" },
+        body: "a segment",
+      });
+      return status !== 503 && status;
+    });
+  await appendFile(fleet.config, `[channels.final]\ningest_key_sha256 = "${sha256("leaked")}"\n`);
+  await fleet.run("apply");
+  await operator.run("cp -r fleet second");
+  await replace(sha256("leaked"), sha256("new"));
+  await fleet.run("apply");
+  assert.equal(await upload(), 401);
+
+  await second("export");
+  await operator.run("cp -r second/hosts/. .");
+  assert.match(await second("reload", 1), /would bring back a key/);
+  await second("restart origin");
+  expectKnownIssue(t, "restart-on-a-stale-export", await upload(), {
+    wanted: (status) => status === 401,
+    today: (status) => status < 300,
+  });
+  await fleet.run("apply");
+  assert.equal(await upload(), 401);
+});
