@@ -190,6 +190,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A late segment was replaced by a file of the same name from a subfolder](file-from-a-subfolder.md)
 - [What fresh seeds of the generator found](finds-of-fresh-seeds.md)
 - [What the long sweep found with 2,000 seeds again](finds-of-the-long-sweep.md)
+- [A backup that exits with 0 ends the event while the main is cut off](finished-backup-ends-event.md)
 - [When a firewall forgot its connections, each cost a second](firewall-forgets-connections.md)
 - [A first encoder whose clock was ahead hid all later clips](first-clock-ahead-hides-clips.md)
 - [The first viewers got a master with no video, or with one variant](first-master-lacks-video.md)
@@ -340,6 +341,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A named run that began again with the same bytes was not listed](named-restart-on-the-same-input.md)
 - [The watch page's native player failed at an event's start](native-player-at-kick-off.md)
 - [A needless escape changed what a URL meant](needless-escapes.md)
+- [Push restarted encoders that a restart could not help](needless-restarts.md)
 - [Each new leader put the raise of a ceiling off](new-leader-puts-a-raise-off.md)
 - [A restart under one number was listed with the old init segment](new-list-keeps-the-old-init.md)
 - [Edges refused new sessions after a cold start](new-session-refused.md)

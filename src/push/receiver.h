@@ -16,8 +16,8 @@ class Receiver final : public http::Handler {
   const std::string& base_path() const { return base_path_; }
   // The encoder has exited, and its requests have been read.
   void finish(Exit exit);
-  // Whether its sound and pictures are on different clocks, which only a restart cures.
-  bool has_parted_clocks() const { return lag_.has_parted(); }
+  // The timestamp from which its sound and pictures are on different clocks, which only a restart cures.
+  std::optional<Duration> parted_at() const { return lag_.parted_at(); }
   // What the encoder has failed to send, if no playlist of its has listed a segment.
   std::optional<std::string> lack() const;
 

@@ -322,7 +322,8 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   upload.streamed = std::move(segment.file.version->streamed);
   mend(segment, entry.duration, upload);
   const std::optional<media::Reading> init = init_of(segment);
-  lag_.note(id_, media::read(upload.file.body.view()), init ? &*init : nullptr, scheduler_.now() - waited);
+  lag_.note(id_, media::read(upload.file.body.view()), init ? &*init : nullptr, entry.duration,
+            scheduler_.now() - waited);
   folder_.note_use(segment.file.version,
                    break_left_ > 0s ? Folder::Reuse::kLikely : Folder::Reuse::kUnlikely);
   spool_.add(target_, std::move(upload));

@@ -10,13 +10,15 @@ constexpr Duration kMostLagInStep = 5s;
 // What was only held up comes faster than it plays, so its lag does not stay for so long.
 constexpr Duration kPartedTime = 10s;
 constexpr Duration kSteadyLag = 2s;
+// An encoder holds a few frames back, so slower pictures than these come late though their clock is right.
+constexpr Duration kLongestFrame = 1s;
 // Of MPEG-TS timestamps.
 constexpr Duration kWrap = std::chrono::microseconds((std::int64_t{1} << 33) * 100 / 9);
 
 }  // namespace
 
 void SoundLag::note(std::size_t rendition, const media::Reading& segment, const media::Reading* init,
-                    Instant came) {
+                    Duration listed, Instant came) {
   const std::vector<media::Track>& tracks =
       segment.tracks.empty() && init != nullptr ? init->tracks : segment.tracks;
   for (const media::Kind kind : {media::Kind::kVideo, media::Kind::kAudio}) {
@@ -25,13 +27,16 @@ void SoundLag::note(std::size_t rendition, const media::Reading& segment, const 
       if (track.stream.kind != kind || samples == segment.samples.end()) continue;
       const media::Timing timing = media::timing_of(track, *samples);
       if (!timing.is_known()) continue;
-      const Mark mark{timing.start_time() + timing.duration(), timing.duration(), came};
+      // A picture stays until the next, which its own segment does not show.
+      const Duration length = std::max(timing.duration(), kind == media::Kind::kVideo ? listed : Duration());
+      const Mark mark{timing.start_time() + length, length, came};
       const std::pair key(rendition, track.id);
       if (kind == media::Kind::kAudio) {
         compare(sounds_[key], mark);
       } else if (lead_.value_or(key) == key) {
         lead_ = key;
-        pictures_ = mark;
+        const bool are_slides = length > kLongestFrame * static_cast<std::int64_t>(samples->count);
+        pictures_ = are_slides ? std::nullopt : std::optional(mark);
       }
     }
   }
@@ -48,11 +53,11 @@ void SoundLag::compare(Sound& sound, const Mark& own) {
   if (!sound.lag) return;
   // A slow encoder falls behind bit by bit, and stays in step.
   if (std::chrono::abs(lag - *sound.lag) > (sound.since ? kSteadyLag : kMostLagInStep)) {
-    sound = {lag, own.came};
+    sound = {lag, own.came, own.end};
   } else if (!sound.since) {
     sound.lag = lag;
   }
-  has_parted_ |= sound.since && own.came >= *sound.since + kPartedTime;
+  if (!parted_at_ && sound.since && own.came >= *sound.since + kPartedTime) parted_at_ = sound.since_stamp;
 }
 
 }  // namespace tidewave::push

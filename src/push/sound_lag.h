@@ -12,9 +12,11 @@ namespace tidewave::push {
 // For the segments of one start of an encoder.
 class SoundLag {
  public:
-  void note(std::size_t rendition, const media::Reading& segment, const media::Reading* init, Instant came);
-  // Whether some sound was in step, has left that at once, and has since kept its distance.
-  bool has_parted() const { return has_parted_; }
+  // `listed` is the segment's length by its playlist.
+  void note(std::size_t rendition, const media::Reading& segment, const media::Reading* init, Duration listed,
+            Instant came);
+  // The timestamp at which some sound first left step at once, if it has since kept its distance.
+  std::optional<Duration> parted_at() const { return parted_at_; }
 
  private:
   struct Mark {
@@ -25,6 +27,7 @@ class SoundLag {
   struct Sound {
     std::optional<Duration> lag;   // Behind the pictures. None: it has never been in step.
     std::optional<Instant> since;  // When it took that lag, if that is out of step.
+    Duration since_stamp{};        // Its timestamp then.
   };
 
   void compare(Sound& sound, const Mark& own);
@@ -32,7 +35,7 @@ class SoundLag {
   std::optional<std::pair<std::size_t, std::uint32_t>> lead_;  // The first rendition and track of pictures.
   std::optional<Mark> pictures_;
   std::map<std::pair<std::size_t, std::uint32_t>, Sound> sounds_;
-  bool has_parted_ = false;
+  std::optional<Duration> parted_at_;
 };
 
 }  // namespace tidewave::push

@@ -31,9 +31,9 @@ std::optional<Duration> parted_at(const Stream& pictures, const Stream& sound, D
       if (!start) continue;
       const segments::Clip clip{.codecs = {is_sound ? segments::Codec::kAac : segments::Codec::kH264},
                                 .start = base + *start};
-      lag.note(is_sound ? 1 : 0, media::read(segments::ts_segment(clip)), nullptr, Instant() + time);
+      lag.note(is_sound ? 1 : 0, media::read(segments::ts_segment(clip)), nullptr, 2s, Instant() + time);
     }
-    if (lag.has_parted()) return time;
+    if (lag.parted_at()) return time;
   }
   return std::nullopt;
 }
@@ -51,7 +51,7 @@ TEST(SoundLag, ShowsAfterOneSegmentWithAllTheSoundOfAHoleInThePictures) {
   const auto note = [&](segments::Codec codec, Duration start, Duration length, Duration time) {
     lag.note(codec == segments::Codec::kAac ? 1 : 0,
              media::read(segments::ts_segment({.codecs = {codec}, .start = start, .length = length})),
-             nullptr, Instant() + time);
+             nullptr, 2s, Instant() + time);
   };
   Duration time = 0s;
   for (Duration start = 0s; start < 14s; start += 2s) {
@@ -60,7 +60,25 @@ TEST(SoundLag, ShowsAfterOneSegmentWithAllTheSoundOfAHoleInThePictures) {
     note(segments::Codec::kAac, time, length, time + length);
     time += length;
   }
-  EXPECT_TRUE(lag.has_parted());
+  EXPECT_TRUE(lag.parted_at());
+}
+
+TEST(SoundLag, IsNoneWhileSlidesComeSecondsApartAndTheEncoderHoldsSomeBack) {
+  for (const Duration held : {0s, 16s}) {
+    SoundLag lag;
+    for (Duration time = 0s; time < 5min;) {
+      const bool is_slide = time >= 20s;
+      const Duration listed = is_slide ? 8s : 2s;
+      const segments::Clip pictures{.codecs = {segments::Codec::kH264},
+                                    .start = is_slide ? time - held : time,
+                                    .length = is_slide ? 200ms : listed};
+      const segments::Clip sound{.codecs = {segments::Codec::kAac}, .start = time, .length = listed};
+      time += listed;
+      lag.note(0, media::read(segments::ts_segment(pictures)), nullptr, listed, Instant() + time);
+      lag.note(1, media::read(segments::ts_segment(sound)), nullptr, listed, Instant() + time);
+    }
+    EXPECT_FALSE(lag.parted_at());
+  }
 }
 
 TEST(SoundLag, IsNoneAfterAHoleThatWasKeptOrClosedInBoth) {

@@ -45,6 +45,17 @@ test("an SRT feed whose PMT names a sound that is not sent", async (t) => {
   assert.deepEqual(await segmentsOf(workspace, "srt", feed), Array(10).fill(2));
 });
 
+test("an SRT feed whose pictures begin after ffmpeg has looked for them", async (t) => {
+  const workspace = await Workspace.open(t);
+  const feed = await film(workspace, "-f mpegts");
+  for (let at = 0; at < feed.length / 2; at += PACKET) {
+    if ((feed.readUInt16BE(at + 1) & 0x1fff) === 0x100) feed.writeUInt16BE(0x1fff, at + 1);
+  }
+  await segmentsOf(workspace, "srt", feed);
+  const kinds = "ffprobe -v quiet -show_entries packet=codec_type -of csv=p=0 video1.ts | sort -u";
+  assert.match(await run(workspace, kinds), /audio[^]*video/);
+});
+
 test("an SRT feed that changes its PIDs", async (t) => {
   const workspace = await Workspace.open(t);
   const before = await film(workspace, "-f mpegts");

@@ -79,6 +79,20 @@ test("ffmpeg through push plays in hls.js and Shaka Player while it restarts and
   });
 });
 
+/**
+ * A script whose sound leaps by 20 s in its third segment.
+ * @param {string} playlist @param {number} last
+ */
+function parting(playlist, last) {
+  const sources =
+    "-f lavfi -i testsrc=s=64x36:d=2 -f lavfi -i sine=d=2 -af asetpts=PTS+$((n > 1 ? 20 : 0))/TB";
+  return `trap 'exit 0' TERM; echo '#EXTM3U\n#EXT-X-TARGETDURATION:2' > ${playlist}
+    for n in $(seq 0 ${last}); do
+      ${FFMPEG.join(" ")} ${sources} -c:v libx264 -c:a aac -output_ts_offset $((2 * n)) -f mpegts - | curl -sT - {url}/$n.ts
+      echo "#EXTINF:2,\n$n.ts" >> ${playlist}; curl -sT ${playlist} {url}/v.m3u8; sleep 2
+    done`;
+}
+
 test("push", { concurrency: true }, async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const { workspace } = cluster;
@@ -198,18 +212,22 @@ test("push", { concurrency: true }, async (t) => {
     t.test(
       "an encoder whose sound leaves its pictures' clock is restarted, though it exits with 0",
       async () => {
-        const sources =
-          "-f lavfi -i testsrc=s=64x36:d=2 -f lavfi -i sine=d=2 -af asetpts=PTS+$((n > 1 ? 20 : 0))/TB";
-        const script = `[ -e parted ] && exit; touch parted; trap 'exit 0' TERM; echo '#EXTM3U\n#EXT-X-TARGETDURATION:2' > parted
-        for n in $(seq 0 99); do
-          ${FFMPEG.join(" ")} ${sources} -c:v libx264 -c:a aac -output_ts_offset $((2 * n)) -f mpegts - | curl -sT - {url}/$n.ts
-          echo "#EXTINF:2,\n$n.ts" >> parted; curl -sT parted {url}/v.m3u8; sleep 2
-        done`;
-        const pushing = push(cluster, "parted", ["sh", "-c", script]);
+        const pushing = push(cluster, "parted", [
+          "sh",
+          "-c",
+          `[ -e parted ] && exit; ${parting("parted", 99)}`,
+        ]);
         await printed(pushing, /on different clocks[^]*Starting it again/);
         await pushing.ended;
       },
     ),
+
+    t.test("an encoder that plays the same fault again is restarted only once", async () => {
+      const thirdStart = "echo >> starts; [ $(wc -l < starts) -gt 2 ] && exit";
+      const pushing = push(cluster, "replayed", ["sh", "-c", `${thirdStart}; ${parting("replayed", 9)}`]);
+      await pushing.ended;
+      assert.equal(pushing.output.match(/on different clocks/g)?.length, 1, pushing.output);
+    }),
 
     ...["srt", "rtmp"].map((scheme) =>
       t.test(`a sender of ${scheme} drops out, and comes back to the same event`, async (subtest) => {

@@ -23,6 +23,8 @@ constexpr Duration kLongestDrain = 5s;
 constexpr Duration kFlushTime = 3s;
 constexpr Duration kSecondSignalAfter = 10s;
 constexpr Duration kKillAfter = 5s;  // That signal.
+// By timestamps. Which segment first shows that clocks have parted depends on their order.
+constexpr Duration kSamePlace = 5s;
 
 bool mentions(const std::vector<std::string>& command, std::string_view text) {
   return std::ranges::any_of(command,
@@ -176,7 +178,12 @@ void Pusher::insist() {
   });
 }
 
-void Pusher::restart(Run& run) {
+void Pusher::restart_if_parted(Run& run) {
+  const std::optional<Duration> parted_at = run.receiver->parted_at();
+  if (!parted_at) return;
+  // An encoder that plays its input again, as from a file, would never get past that place.
+  if (parted_at_ && std::chrono::abs(*parted_at - *parted_at_) <= kSamePlace) return;
+  parted_at_ = parted_at;
   warn("The sound and the pictures of {} are on different clocks, so it is restarted.",
        options_.encoder.command.front());
   run.is_restarting = true;
@@ -187,7 +194,7 @@ void Pusher::restart(Run& run) {
 void Pusher::watch(Run& run) {
   const std::optional<int> status = run.process ? run.process->exit_status() : std::nullopt;
   if (!status) {
-    if (!is_ending_ && !run.is_restarting && run.receiver->has_parted_clocks()) restart(run);
+    if (!is_ending_ && !run.is_restarting) restart_if_parted(run);
     return;
   }
   is_ending_ |= *status == 0 && !run.is_restarting;

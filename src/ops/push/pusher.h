@@ -66,7 +66,7 @@ class Pusher {
   Result<> start_encoder();
   bool admits(int descriptor);
   void insist();
-  void restart(Run& run);
+  void restart_if_parted(Run& run);
   void watch(Run& run);
   void report_missing_marker() const;
   Result<> outcome() const;
@@ -82,7 +82,8 @@ class Pusher {
   Instant started_at_;
   std::size_t failures_ = 0;
   bool is_ending_ = false;
-  bool is_stopped_ = false;  // Before the encoder had exited.
+  bool is_stopped_ = false;            // Before the encoder had exited.
+  std::optional<Duration> parted_at_;  // In the last run that was restarted for it.
   Result<> ending_;
   std::optional<std::string> lack_;  // Of the last run.
 };
