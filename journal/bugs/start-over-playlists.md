@@ -13,4 +13,4 @@ Rounding each `start` to a segment would still leave 900 texts in half an hour. 
 
 **Tests.** `StartOverCrowd.*`. In the first, 2,968 reloads were late before.
 
-**Cost.** An edge takes only about 330 such viewers for each loop, where about 600 could play with no reserve. A client with about a hundred sessions that make up ranges can keep such newcomers out of a loop.
+**Cost.** An edge takes only about 330 such viewers for each loop, where about 600 could play with no reserve. It also let [made-up ranges keep such newcomers out](made-up-ranges-keep-newcomers-out.md).

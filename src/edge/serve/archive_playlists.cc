@@ -42,7 +42,7 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
   const bool gzip = pending.options.gzip;
   const ClientTable::ClientId client = pending.client_id();
   if (is_new) take_place(text->second, pending);
-  if (is_new && key.id.range && !key.is_delta) context_.range_load.note_asked(pending.session, now);
+  if (is_new && key.id.range && !key.is_delta) context_.range_load.note_asked(pending.session, client, now);
   text->second.waiting.emplace_back(std::move(pending));
   if (!is_new) return;
   read_pages(std::make_shared<Job>(Job{key, state, std::move(headers), gzip, client}));

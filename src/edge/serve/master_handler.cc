@@ -76,9 +76,10 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   redirector_.queue().check_owner(join);
   access_.name_session(pending);
   // Without the origins, old segments are late because they cannot come, and not for want of capacity.
-  const bool is_archive_full = (pending.where.range && context_.range_load.is_full(now)) ||
-                               (pending.where.rewind && context_.actions.rewinds_are_late &&
-                                context_.under_lease(pending, now) == nullptr);
+  const bool is_archive_full =
+      (pending.where.range && context_.range_load.is_full(pending.client_id(), now)) ||
+      (pending.where.rewind && context_.actions.rewinds_are_late &&
+       context_.under_lease(pending, now) == nullptr);
   if (!pending.options.head_only) {
     access_.take_over_place(pending, !context_.actions.draining && (join.renews || !is_archive_full), now);
     context_.sessions.reclaim(subscriber_of(pending.client));

@@ -1,6 +1,7 @@
 // Each viewer who starts over at a time of its own needs a playlist of its own, which takes 5 ms to write
 // here.
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -33,6 +34,26 @@ class StartOverCrowd : public EdgeFixture {
       viewers_.push_back({.master = ask(master_from(start_of(step)))});
       for (int nth = step - kStepsInSegment / 4; nth >= 0; nth -= kStepsInSegment) reload(viewers_[nth]);
     }
+  }
+
+  void come_from(int nth) { client = *IpAddress::parse(fmt::format("192.0.2.{}", nth)); }
+
+  // So many clients share 200 sessions, which make up 1,000 ranges a second. Gives the answer to another
+  // client's newcomer.
+  http::Response newcomer_beside_made_up_ranges(int clients) {
+    std::vector<std::string> playlists;
+    for (int nth = 0; nth < 200; ++nth) {
+      come_from(1 + nth % clients);
+      playlists.push_back(join(master_from(0)));
+    }
+    std::vector<std::shared_ptr<Answer>> asked;
+    for (int nth = 0; nth < 4000; ++nth, world.run_for(1ms)) {
+      come_from(1 + nth / 2 % 200 % clients);
+      std::string playlist = playlists[nth / 2 % 200];
+      asked.push_back(ask(playlist.replace(playlist.find("1000000000") + 9, 4, fmt::format("{:04}", nth))));
+    }
+    come_from(100);
+    return get(master_from(5000));
   }
 
   int admitted = 0;
@@ -90,6 +111,28 @@ TEST_F(StartOverCrowd, IsNotKeptOutByOneSessionThatMakesUpRanges) {
     asked.push_back(ask(std::string(playlist).replace(start + 9, 4, fmt::format("{:04}", nth))));
   EXPECT_EQ(asked.front()->response.value_or(http::Response{0}).status, 200) << playlist;
   EXPECT_EQ(get(master_from(5000)).status, 200);
+}
+
+TEST_F(StartOverCrowd, IsNotKeptOutByOneClientsManySessions) {
+  const http::Response master = newcomer_beside_made_up_ranges(1);
+  ASSERT_EQ(master.status, 200);
+  const Duration began = world.elapsed();
+  EXPECT_EQ(get(beside(kMaster, uris(master).back())).status, 200);
+  EXPECT_LT((world.elapsed() - began) / 1ms, 100);
+}
+
+TEST_F(StartOverCrowd, IsNotKeptOutByAFewClients) {
+  EXPECT_KNOWN_ISSUE("made-up-ranges-keep-newcomers-out", newcomer_beside_made_up_ranges(2).status,
+                     /*wanted=*/200, /*today=*/503);
+}
+
+// As from behind large NATs.
+TEST_F(StartOverCrowd, IsNotAdmittedTooFarIfItComesFromAFewAddresses) {
+  let_come(2000, [this](int nth) {
+    come_from(1 + nth / 500);
+    return nth;
+  });
+  EXPECT_EQ(late_reloads, 0);
 }
 
 }  // namespace
