@@ -311,8 +311,10 @@ Every developer, tester and reviewer that an entry names is a model.
 - [One silent origin made the other two run out of memory](silent-origin-fills-memory.md)
 - [One slow reader held a restarting edge's viewers up for a second](slow-readers-hold-a-restart.md)
 - [With several loops, separate sound counted as a second viewer](sound-counts-as-a-viewer.md)
+- [A nearly full link drained its viewers' buffers, and nobody was lowered](nearly-full-link.md)
 - [After a cut that outlasted the spool, a rendition lost all that push still held](spool-lost-after-a-long-cut.md)
 - [Viewers who started over at different times stalled each other](start-over-playlists.md)
+- [One client's made-up ranges kept start-over newcomers out](made-up-ranges-keep-newcomers-out.md)
 - [Steering brought a CDN's viewers home in a herd](steered-home-in-a-herd.md)
 - [A stopping edge missed new connections](stop-misses-new-connections.md)
 - [An origin takes a lossy link for a full one](lossy-link-looks-full.md)

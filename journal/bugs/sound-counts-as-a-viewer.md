@@ -14,5 +14,4 @@ Having the loops tell each other only who has video would have cured the count. 
 
 **Cost.** Each request takes one lock. A client that downloads over many connections now has one share at an edge, where it had up to one for each loop.
 
-**What is left.** The count is right in every run: 92 are admitted to 94 places. But after the kill 2 to 5 of them still stalled in 4 of 6 runs with 8 loops, three of those on two cores. With one loop none did, in 2 runs on two cores.
-The cause is not traced, and it has no test yet. The surviving link is then nearly full, and each loop orders only its own segments by need, which may be why.
+After this fix, 2 to 5 viewers still stalled after the kill. That had [another cause](nearly-full-link.md).

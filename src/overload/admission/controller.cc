@@ -130,7 +130,7 @@ Link::Demand Controller::link_demand(const Situation& situation, Instant now) co
 // pace has yet to catch up with a link that has widened.
 Supply Controller::link_supply() const {
   const bool is_limit_real = link_.was_congested_within(kSettling) || !link_.is_narrower_than_declared();
-  return {places_in(link_.capacity(), cost_.bytes), link_.capacity(), link_.lag(),
+  return {places_in(link_.usable(), cost_.bytes), link_.capacity(), link_.lag(),
           link_.capacity() != kUnlimited && is_limit_real && link_.lag() >= kQueueDelay};
 }
 

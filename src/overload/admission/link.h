@@ -33,6 +33,8 @@ class Link {
 
   // kUnlimited if none is declared and the link has not been congested of late.
   double capacity() const { return std::min(declared_, measured_); }
+  // What segments can get of it, since the pace leaves a part of a declared rate free.
+  double usable() const { return std::min(kFullShare * declared_, measured_); }
   bool is_narrower_than_declared() const { return measured_ < declared_; }
   double pace() const { return pace_; }
   bool is_probing() const;

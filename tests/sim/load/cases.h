@@ -41,6 +41,9 @@ struct Forecast {
 // `limit` is "viewers", "processor", "quota", "link" or "declared link".
 Forecast forecast(std::string_view limit, std::uint64_t seed);
 
+// Two edges that know their links have admitted all that they may, and one is killed.
+Outcome kill_one_of_two(std::uint64_t seed);
+
 std::span<const Case> cases();
 Outcome run(const Case& chosen, std::uint64_t seed, bool verbose);
 

@@ -140,6 +140,11 @@ TEST(NobodyStalls, WhenOneOfSuchEdgesIsLost) {
   EXPECT_EQ(run(named("rated-lose-edge"), 10015, false).tally.stalls, 0);
 }
 
+TEST(NobodyStalls, WhenOneOfOnlyTwoSuchEdgesIsLost) {
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed)
+    EXPECT_EQ(kill_one_of_two(seed).tally.stalls, 0) << seed;
+}
+
 TEST(NobodyStalls, WhenSuchEdgesHaveShortQueues) {
   EXPECT_THAT(sample("rated-short-queues", &Counts::stalled, kSeeds), AsRecorded());
   EXPECT_KNOWN_ISSUE("rated-full-edges-stall", run(named("rated-short-queues"), 10067, false).tally.stalls,
