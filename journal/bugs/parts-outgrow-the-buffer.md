@@ -9,4 +9,4 @@ I first dropped the parts that found no room. But the whole segment may be taken
 
 **Cost.** With low latency, a cut-off origin holds half as many segments before it answers 503. The first version [caused another bug](parts-keep-segments-out.md).
 
-**Test.** `TheCopiesThatPartsAreCountTowardsTheBuffer`.
+**Test.** `TheCopiesThatPartsAreCountTowardsTheBuffer`, which fails without the fix.

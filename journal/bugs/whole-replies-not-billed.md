@@ -7,4 +7,4 @@
 **The fix.** If all was sent, and at most two packets are unacknowledged, they count as delivered: RFC 9293 lets a receiver wait no longer. TLS's overhead is taken off the lost bytes, rounded up.
 The edge cannot tell those two packets from two that were lost, so a broken reply can now count up to 3 KB too much.
 
-**Test.** `CountWholeIfAResetOvertakesTheLastAcknowledgement`. The overhead of TLS was checked only with the tester's script.
+**Test.** `CountWholeIfAResetOvertakesTheLastAcknowledgement`, which fails without the fix. The overhead of TLS was checked only with the tester's script.
