@@ -92,7 +92,10 @@ async function play(t, random, story) {
   const fleet = new Fleet(await Workspace.open(t));
   const { operator } = fleet;
   await fleet.init();
-  await appendFile(fleet.config, `[channels.match]\n[channels.final]\ningest_key_sha256 = "${sha256("0")}"\n`);
+  await appendFile(
+    fleet.config,
+    `[channels.match]\n[channels.final]\ningest_key_sha256 = "${sha256("0")}"\n`,
+  );
   await fleet.run("export");
   await fleet.start();
   const nodes = await nodesIn(fleet.config);
