@@ -99,3 +99,4 @@ Each name links to its test. Rates are from simulation unless a row says otherwi
 - An independent tester (a model) saw these once each: a resumed shield took 140 MiB beyond its cache, as live fetches count only once they end; one channel's tags, within their limit, took 340 MiB at an origin; a restart closed blocking reloads that had been held for over 1 s; and ten tiny segments of sound after a leap were in neither of two adjoining `save` ranges.
 - By reading, stand-ins ignore DRM keys, an origin's loop opens a new `data_dir` itself, and name lookups read files of /etc on their loop.
 - If the random packager's push sends its tag for more uploads as often as the real one, seeds 904000910, 1000311 and 1000481 show `wrong:lowered-time`. That is not confirmed. `rare_cues` 981000164 and `takeovers` 982000784 have findings too, and are not pinned.
+- Chromium's own player skips the backlog after a stall of 10 s on MPEG-TS, and ends with `DEMUXER_ERROR_COULD_NOT_PARSE`. An independent tester (a model) saw that in 6 of 6 runs, and not on fMP4. It is not traced.
