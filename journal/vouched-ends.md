@@ -11,8 +11,8 @@ Push adds a comment to a run's last playlist (`push/ending.cc`), and the origins
 
 | What push says | When | What the origins do |
 |---|---|---|
-| The encoder has finished | It wrote a marker and exited with 0, unasked | The marker counts once each source without one has listed nothing for 30 s |
-| It may return, with no marker | It has failed, and is started again | That source is awaited for ten minutes and not 30 s |
+| The encoder has finished | It wrote a marker and exited with 0, unasked | The marker counts once each source without one has listed nothing for ten minutes. It was 30 s at first, which [lost media](bugs/finished-backup-ends-event.md) |
+| It may return, with no marker | It has failed, and is started again | That source is awaited for ten minutes, also if an earlier playlist of its run had a marker |
 | It may return, with a marker | Push has held the marker for ten minutes | The marker counts once no source has listed anything for ten minutes |
 | Nothing, with a marker | Push was stopped, or has `--ends-at-marker`, or there is no push | It counts at once if every source has one, or `all_sources_end` is off. Otherwise as in the row above |
 
@@ -30,7 +30,7 @@ Origins of 0.5.0 skip the comments. Push of 0.5.0 sends none, so its markers tak
 ## What it costs
 
 - A sender that hangs up for over ten minutes comes back to a new event. `operator_ends` prevents that.
-- ffmpeg exits with 0 when its feed drops, unless a script says otherwise, as the recipes do. If the other source is then cut off for 30 s, the event ends.
+- ffmpeg exits with 0 when its feed drops, unless a script says otherwise, as the recipes do. If the other source is then cut off for ten minutes, the event ends.
 - Each failure of an encoder costs one more playlist for each origin.
 
 ## What went wrong

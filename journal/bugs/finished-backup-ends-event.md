@@ -8,4 +8,9 @@ The event went on whole if the cut lasted 22 s, or if both were cut off and retu
 
 **Cause.** A marker after exit code 0 counts once the other source has been silent for 30 s. The origins cannot tell a source that is cut off from a dead one.
 
-**Not fixed.** A longer wait would delay each true end beside a dead source by as much. `operator_ends` prevents it, and so does the recipes' `exit 1`. It has no test yet.
+**Fix.** The silent source is awaited for ten minutes, like every other that may return. The 30 s were our own choice, made for a prompt end, and 0.5.0 waited for a day.
+Waiting longer only for a source that comes first in `sources` would have left the same loss with the two exchanged.
+
+**Test.** `AllSourcesEnd.NotByAFinishedEncoderWhileTheOtherIsCutOff`. Two tests that pinned the 30 s now pin ten minutes, from both sides.
+
+**Cost.** If a source dies in an event's last ten minutes, the end is up to that late. `status` names the source, and `tidewave end` ends the event at once.

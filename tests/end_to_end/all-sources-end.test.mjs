@@ -84,11 +84,13 @@ test("a channel with a main and a backup source", { concurrency: true }, async (
       await cluster.command("end", "dead-backup");
       await session.watchToEnd();
     }),
-    t.test("ends when the main's encoder has finished, and the backup has been dead for 30 s", async () => {
-      const backup = await start("finished", "backup");
+    t.test("outlasts a finished backup while the main is away for 40 s, and ends with the main", async () => {
+      const main = await start("finished", "main");
       const session = await Session.join(cluster.masterUrl("finished"));
-      await backup.stop("SIGKILL");
-      await (await start("finished", "main", 20)).finished();
+      await main.stop("SIGKILL");
+      await Promise.all([(await start("finished", "backup", 20)).finished(), sleep(32_000)]);
+      await assertStaysLive(session);
+      await (await start("finished", "main", 6)).finished();
       await session.watchToEnd();
     }),
     t.test("outlasts the backup's end while the main is dead, and ends with its restart", async () => {

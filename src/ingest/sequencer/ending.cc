@@ -51,11 +51,10 @@ StreamClock doubted_until(const Context& context, const Run& run) {
   StreamClock until = kLongAgo;
   if (!context.air()->rules.all_sources_end) return until;
   for (const auto& [source, other] : last_runs(state)) {
-    const bool may_return = outlook_of(state, *other) == Outlook::kMayReturn;
-    if (has_end_marker(state, *other) && !may_return) continue;
+    if (has_end_marker(state, *other) && outlook_of(state, *other) != Outlook::kMayReturn) continue;
     if (own != Outlook::kFinished) return all_silent + kDoubtedEndHold;
-    until = std::max(until,
-                     last_fed(state.feeds.at(other->start.id)) + (may_return ? kDoubtedEndHold : kMostLag));
+    // A silent source may only be cut off, with its segments waiting in a spool.
+    until = std::max(until, last_fed(state.feeds.at(other->start.id)) + kDoubtedEndHold);
   }
   return until;
 }

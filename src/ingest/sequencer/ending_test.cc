@@ -68,17 +68,32 @@ TEST_F(AllSourcesEnd, NotByABackupThatFailsWhileTheMainIsDown) {
   EXPECT_EQ(state().channel(channel)->events.size(), 1);
 }
 
-TEST_F(AllSourcesEnd, ByAFinishedEncoderOnceTheOtherHasBeenSilentFor30Seconds) {
+TEST_F(AllSourcesEnd, NotByAFinishedEncoderWhileTheOtherIsCutOff) {
+  broadcast({main_, backup_}, 0, 3);
+  broadcast({backup_}, 3, 8);
+  send_last(backup_, 7, kFinished);
+  wait(2min);
+  ASSERT_FALSE(event().ended);
+
+  broadcast({main_}, 3, 80);
+  EXPECT_FALSE(event().ended);
+  send_last(main_, 79, kFinished);
+  wait(3500ms);
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(state().channel(channel)->events.size(), 1);
+}
+
+TEST_F(AllSourcesEnd, ByAFinishedEncoderOnceTheOtherHasBeenSilentForTenMinutes) {
   broadcast({main_, backup_}, 0, 3);
   broadcast({main_}, 3, 8);
   send_last(main_, 7, kFinished);
-  expect_end_after(20s);
+  expect_end_after(10min - 10s);
 }
 
 TEST_F(AllSourcesEnd, ByAFinishedEncoderWithinTheBoundIfTheOtherDiedLongAgo) {
   broadcast({main_, backup_}, 0, 3);
-  broadcast({backup_}, 3, 30);
-  send_last(backup_, 29, kFinished);
+  broadcast({backup_}, 3, 310);
+  send_last(backup_, 309, kFinished);
   expect_end_after(3s);
 }
 
