@@ -298,3 +298,12 @@ The audience's batches add up to 10 ms to each. The shares of time are of all th
   Repeated joins explain a third of that. **Whether the rest is slower processors or this release's changes to routing was not separated.**
 
 **What stands in the way,** in order: a mass failover's handshakes; an edge that loses half of its core while it is full of requests, which lowering cannot relieve; and room at the routers. No machine time was left for another count.
+
+## The sixth count
+
+The questions, written first:
+
+1. With fewer commits on a segment's way, cheaper handshakes and edges that shed viewers, how far is each phase of the night from its limit?
+2. Does the night get a verdict when the routers have twice the cores, and no machine is left out?
+
+A pilot with four machines of edges comes first, on the code before those changes. It proves the plumbing, and gives figures to compare with a second pilot on the new code.
