@@ -1,8 +1,10 @@
 // Redirects as an HTTP client sees them, from routers and from full edges.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import http from "node:http";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { connect as connectTls } from "node:tls";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, editAndReload, listed } from "./support/edge.mjs";
@@ -51,6 +53,20 @@ describe("redirects", { concurrency: true }, () => {
     for (const url of [to, renewed]) assert.equal((await ask(url.href)).status, 200);
     await until("the token's end", async () => (await ask(master, brief)).status === 403, 15);
     for (const url of [to, renewed]) assert.equal((await ask(url.href)).status, 403);
+  });
+
+  test("an edge gives a TLS ticket, and a router none", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, edges: 1, init: ["--routers", "1", "--tls"] });
+    const tickets = [];
+    for (const node of [cluster.edges[0], cluster.routers[0]]) {
+      const { hostname: host, port } = new URL(`${node.entry.tls_url}`);
+      const socket = connectTls({ host, port: Number(port), rejectUnauthorized: false });
+      let count = 0;
+      socket.on("session", () => ++count).write("GET / HTTP/1.0\r\n\r\n");
+      await once(socket.resume(), "end");
+      tickets.push(count);
+    }
+    assert.deepEqual(tickets, [1, 0]);
   });
 
   test("a paid channel and rewind.m3u8 work through a router and through an edge", async (t) => {

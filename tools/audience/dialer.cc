@@ -39,6 +39,8 @@ Result<Dialer> Dialer::make(net::Loop& loop, const std::string& tls_authority, s
     if (!tls) return fail(tls.error());
     dialer.tls_ = std::move(*tls);
     dialer.tls_->offer_browser_groups();
+    dialer.tls_->verify_each_chain_once();
+    dialer.tls_->use_own_records();
   }
   return dialer;
 }

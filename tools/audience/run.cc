@@ -12,6 +12,8 @@
 #include "audience/viewer_mix.h"
 #include "net/io/descriptor_limit.h"
 #include "net/io/loop.h"
+#include "net/tls/key_shares.h"
+#include "net/tls/openssl_memory.h"
 
 namespace tidewave::audience {
 namespace {
@@ -77,6 +79,7 @@ class AudienceDriver {
   // Probes time the tree, so they see each reply at once, and only their timers are batched.
   void run_loop(net::Loop& loop) const {
     if (has_probes_ || plan_.batch == 0s) return loop.run();
+    const net::OpenSslFreeLists free_lists;
     for (; !loop.context().stopped(); std::this_thread::sleep_for(plan_.batch)) loop.context().poll();
   }
 
@@ -95,6 +98,8 @@ class AudienceDriver {
       const bool begins = last_tick_ < surge.period.from && surge.period.from <= now;
       if (begins && surge.kind == Surge::Kind::kRestart) restart(surge.share);
     }
+    if (!plan_.tls_authority.empty() && !has_probes_ && now / 1s != last_tick_ / 1s)
+      net::restock_key_shares(loop.now(), true);
     last_tick_ = now;
     const Duration pause = context_.wheel.next_tick() - context_.now();
     timer_ = loop.after(has_probes_ ? std::max(pause, plan_.batch) : pause, [this, &loop] { tick(loop); });

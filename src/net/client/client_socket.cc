@@ -203,7 +203,8 @@ ClientSocket::Transfer ClientSocket::read(std::span<char> into) {
   if (ssl_) {
     ERR_clear_error();
     Transfer got = tls_transfer(SSL_read(ssl_.get(), into.data(), static_cast<int>(into.size())));
-    if (ticket_ && !*ticket_ && got.bytes > 0) *ticket_ = copy_of(SSL_get_session(ssl_.get()));
+    if (ticket_ && !*ticket_ && got.bytes > 0 && SSL_SESSION_has_ticket(SSL_get_session(ssl_.get())) == 1)
+      *ticket_ = copy_of(SSL_get_session(ssl_.get()));
     if (got.bytes > 0 && !is_mid_record_) records_ = ClientRecords::take_over(ssl_.get());
     if (records_) ssl_.reset();
     return got;

@@ -7,6 +7,7 @@
 #include "net/http/epoll_server.h"
 #include "net/io/kept_listeners.h"
 #include "net/io/shared_port.h"
+#include "net/tls/key_shares.h"
 
 namespace tidewave::net {
 
@@ -144,6 +145,8 @@ void EpollServer::sweep() {
   memory_.publish();
   if (memory_.excess() > 0) shed();
   size_listen_queue();
+  if (service_.options.tls && service_.options.is_public && !service_.offloads(Workers::Lane::kHandshakes))
+    restock_key_shares(loop_.now(), !has_ready() && !is_connecting() && !may_accept_);
   if (may_accept_) serve_soon();
   sweep_timer_ = loop_.after(period, [this] { sweep(); });
 }

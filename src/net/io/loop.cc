@@ -12,6 +12,7 @@
 
 #include "net/io/disk_lane.h"
 #include "net/io/workers.h"
+#include "net/tls/openssl_memory.h"
 
 namespace tidewave::net {
 namespace {
@@ -66,6 +67,7 @@ Loop::~Loop() = default;
 
 void Loop::run() {
   for (const Lane lane : {Lane::kShort, Lane::kLong}) thread_of(lane);
+  const OpenSslFreeLists free_lists;
   while (context_->run_one() > 0) {
     if (!gathering_) continue;
     context_->poll();

@@ -146,6 +146,11 @@ Transfer Socket::send(std::string_view bytes) const {
   return Transfer::from_return_value(::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
 }
 
+Transfer Socket::send_with_next(std::string_view bytes) const {
+  return Transfer::from_return_value(
+      ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_MORE));
+}
+
 Transfer Socket::send(std::span<const std::string_view> pieces) const {
   assert(pieces.size() <= kMostPieces);
   std::array<iovec, kMostPieces> vectors;
@@ -158,6 +163,10 @@ Transfer Socket::send(std::span<const std::string_view> pieces) const {
 
 void Socket::cork(bool on) const {
   set_option(descriptor_, IPPROTO_TCP, TCP_CORK, int{on});
+}
+
+void Socket::acknowledge_now() const {
+  set_option(descriptor_, IPPROTO_TCP, TCP_QUICKACK, 2);  // With an even value, later ones are still delayed.
 }
 
 void Socket::close_output() const {

@@ -60,11 +60,14 @@ class Socket {
   bool limit_queue(std::optional<std::size_t> length) const;
   Transfer receive(std::span<char> into) const;
   Transfer send(std::string_view bytes) const;
+  // They leave with the next bytes, or when a packet arrives, or after about 200 ms.
+  Transfer send_with_next(std::string_view bytes) const;
   static constexpr std::size_t kMostPieces = 16;
   Transfer send(std::span<const std::string_view> pieces) const;
 
   // While corked, only full packets leave.
   void cork(bool on) const;
+  void acknowledge_now() const;
   void close_output() const;
   // Makes closing drop what the kernel still holds, instead of trying to deliver it.
   void discard_on_close() const;

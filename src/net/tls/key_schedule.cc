@@ -5,7 +5,6 @@
 #include <openssl/evp.h>
 #include <openssl/kdf.h>
 #include <openssl/params.h>
-#include <openssl/provider.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -15,6 +14,7 @@
 #include <utility>
 
 #include "net/tls/openssl.h"
+#include "net/tls/provider.h"
 
 namespace tidewave::net {
 namespace {
@@ -41,7 +41,7 @@ class SuiteHash {
   std::string_view of_nothing() const { return {of_nothing_.data(), size_}; }
 
   // TLS never wants more than one output.
-  bool hmac(std::string_view key, std::string_view message, std::span<char> out) const {
+  bool hmac(std::string_view key, std::string_view message, std::span<char> out) {
     if (size_ == 0 || out.size() > size_) return false;
     HashOutput output{};
     const bool is_done = set_key(key) &&
@@ -49,28 +49,44 @@ class SuiteHash {
                          EVP_MAC_final(context_.get(), as_octets(output.data()), nullptr, output.size()) == 1;
     std::copy_n(output.begin(), out.size(), out.begin());
     OPENSSL_cleanse(output.data(), output.size());
-    // The context would keep the secret until its next use.
-    return set_key(of_nothing()) && is_done;
+    if (secret_listener == nullptr) forget_key();
+    return is_done;
+  }
+
+  // The context would keep the secret until its next use.
+  void forget_key() {
+    if (std::exchange(key_size_, 0) == 0) return;
+    OPENSSL_cleanse(key_.data(), key_.size());
+    EVP_MAC_init(context_.get(), as_octets(of_nothing_.data()), size_, nullptr);
   }
 
  private:
-  bool set_key(std::string_view key) const {
-    return EVP_MAC_init(context_.get(), as_octets(key.data()), key.size(), nullptr) == 1;
+  // Several steps in a row have one key, and setting it is half of a step's work.
+  bool set_key(std::string_view key) {
+    if (key.empty() || key.size() > key_.size()) return false;
+    if (key.size() == key_size_ && CRYPTO_memcmp(key.data(), key_.data(), key_size_) == 0)
+      return EVP_MAC_init(context_.get(), nullptr, 0, nullptr) == 1;
+    key_size_ = key.copy(key_.data(), key_.size());
+    if (EVP_MAC_init(context_.get(), as_octets(key.data()), key.size(), nullptr) == 1) return true;
+    forget_key();
+    return false;
   }
 
   Owned<EVP_MAC_CTX, EVP_MAC_CTX_free> context_;
+  HashOutput key_{};
+  std::size_t key_size_ = 0;
   HashOutput of_nothing_{};
   std::size_t size_ = 0;  // Zero if OpenSSL lacks the hash.
 };
 
-const SuiteHash& suite_hash(bool is_sha384) {
-  thread_local const SuiteHash sha256(OSSL_DIGEST_NAME_SHA2_256);
-  thread_local const SuiteHash sha384(OSSL_DIGEST_NAME_SHA2_384);
+SuiteHash& suite_hash(bool is_sha384) {
+  thread_local SuiteHash sha256(OSSL_DIGEST_NAME_SHA2_256);
+  thread_local SuiteHash sha384(OSSL_DIGEST_NAME_SHA2_384);
   return is_sha384 ? sha384 : sha256;
 }
 
-bool hkdf_expand(const SuiteHash& hash, std::string_view secret, std::string_view prefix,
-                 std::string_view label, std::string_view context, std::span<char> out) {
+bool hkdf_expand(SuiteHash& hash, std::string_view secret, std::string_view prefix, std::string_view label,
+                 std::string_view context, std::span<char> out) {
   if (secret.empty() || prefix.size() + label.size() > UINT8_MAX || context.size() > UINT8_MAX) return false;
   std::array<char, 2 * UINT8_MAX + 5> info;
   char* end = info.data();
@@ -85,8 +101,8 @@ bool hkdf_expand(const SuiteHash& hash, std::string_view secret, std::string_vie
 }
 
 // The next stage's secret, from the last stage's and new input. Zeros stand for either if it is empty.
-bool hkdf_extract(const SuiteHash& hash, std::string_view previous, std::string_view prefix,
-                  std::string_view label, std::string_view input, std::span<char> out) {
+bool hkdf_extract(SuiteHash& hash, std::string_view previous, std::string_view prefix, std::string_view label,
+                  std::string_view input, std::span<char> out) {
   constexpr HashOutput kZeros{};
   HashOutput salt{};
   const bool has_salt = previous.empty() || hkdf_expand(hash, previous, prefix, label, hash.of_nothing(),
@@ -106,7 +122,7 @@ int derive_for_openssl(void* /*state*/, unsigned char* key, std::size_t size, co
   };
   int mode = 0;
   const std::string_view name = bytes(OSSL_KDF_PARAM_DIGEST);
-  const SuiteHash& hash = suite_hash(name == OSSL_DIGEST_NAME_SHA2_384);
+  SuiteHash& hash = suite_hash(name == OSSL_DIGEST_NAME_SHA2_384);
   if ((name != OSSL_DIGEST_NAME_SHA2_256 && name != OSSL_DIGEST_NAME_SHA2_384) ||
       OSSL_PARAM_get_int(OSSL_PARAM_locate_const(parameters, OSSL_KDF_PARAM_MODE), &mode) != 1)
     return 0;
@@ -123,34 +139,6 @@ int derive_for_openssl(void* /*state*/, unsigned char* key, std::size_t size, co
   return 1;
 }
 
-template <class Function>
-OSSL_DISPATCH provided(int id, Function* function) {
-  return {id, reinterpret_cast<void (*)()>(function)};
-}
-
-int start_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*of_core*/,
-                   const OSSL_DISPATCH** ours, void** state) {
-  // It keeps no state, but OpenSSL takes null for a failure.
-  static const OSSL_DISPATCH kSteps[] = {provided(
-                                             OSSL_FUNC_KDF_NEWCTX, +[](void* provider) { return provider; }),
-                                         provided(
-                                             OSSL_FUNC_KDF_FREECTX, +[](void*) {}),
-                                         provided(OSSL_FUNC_KDF_DERIVE, derive_for_openssl),
-                                         {}};
-  static OSSL_ALGORITHM algorithms[] = {{OSSL_KDF_NAME_TLS1_3_KDF, "provider=tidewave", kSteps}, {}};
-  static const OSSL_DISPATCH kProvider[] = {
-      provided(
-          OSSL_FUNC_PROVIDER_QUERY_OPERATION,
-          +[](void*, int operation, int* may_not_cache) -> const OSSL_ALGORITHM* {
-            *may_not_cache = 0;
-            return operation == OSSL_OP_KDF ? algorithms : nullptr;
-          }),
-      {}};
-  *ours = kProvider;
-  *state = algorithms;
-  return 1;
-}
-
 }  // namespace
 
 void expand_label(Cipher cipher, std::string_view secret, std::string_view label, std::span<char> out) {
@@ -158,14 +146,15 @@ void expand_label(Cipher cipher, std::string_view secret, std::string_view label
     throw std::logic_error("cannot derive a TLS key");
 }
 
-const char* key_schedule_query() {
-  // The last argument keeps OpenSSL's default provider, which loading another would turn off.
-  static const Owned<OSSL_PROVIDER, OSSL_PROVIDER_unload> provider(
-      EVP_default_properties_is_fips_enabled(nullptr) != 1 &&
-              OSSL_PROVIDER_add_builtin(nullptr, "tidewave", start_provider) == 1
-          ? OSSL_PROVIDER_try_load(nullptr, "tidewave", 1)
-          : nullptr);
-  return provider ? "?provider=tidewave" : nullptr;
+const OSSL_DISPATCH* key_schedule_functions() {
+  static char state;  // There is none, but OpenSSL takes null for a failure.
+  static const OSSL_DISPATCH kSteps[] = {provided(
+                                             OSSL_FUNC_KDF_NEWCTX, +[](void*) -> void* { return &state; }),
+                                         provided(
+                                             OSSL_FUNC_KDF_FREECTX, +[](void*) {}),
+                                         provided(OSSL_FUNC_KDF_DERIVE, derive_for_openssl),
+                                         {}};
+  return kSteps;
 }
 
 SecretListener::SecretListener(OnSecret on_secret) : on_secret_(std::move(on_secret)) {
@@ -174,6 +163,7 @@ SecretListener::SecretListener(OnSecret on_secret) : on_secret_(std::move(on_sec
 
 SecretListener::~SecretListener() {
   secret_listener = nullptr;
+  for (const bool is_sha384 : {false, true}) suite_hash(is_sha384).forget_key();
 }
 
 }  // namespace tidewave::net

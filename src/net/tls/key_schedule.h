@@ -14,10 +14,8 @@ namespace tidewave::net {
 // HKDF-Expand-Label with no context, and the hash that goes with `cipher`.
 void expand_label(Cipher cipher, std::string_view secret, std::string_view label, std::span<char> out);
 
-// The property query that makes a TLS context use it. Null on a machine that asks for validated code.
-const char* key_schedule_query();
-
-// While it lives, it is told what such a context derives on this thread, by label, such as "c ap traffic".
+// While it lives, it is told what the provider derives on this thread, by label, such as "c ap traffic".
+// The last secret that was used stays in memory until it ends.
 class SecretListener {
  public:
   using OnSecret = std::function<void(std::string_view label, std::string_view secret)>;

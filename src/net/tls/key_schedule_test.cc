@@ -12,6 +12,7 @@
 
 #include "base/text.h"
 #include "net/tls/key_derivation.h"
+#include "net/tls/provider.h"
 
 namespace tidewave::net {
 namespace {
@@ -30,7 +31,7 @@ std::optional<std::string> derive_by(const char* provider, Cipher cipher,
 }
 
 TEST(KeySchedule, AgreesWithOpenSslsOwnInEveryKindOfStep) {
-  ASSERT_NE(key_schedule_query(), nullptr);
+  ASSERT_NE(provider_query(), nullptr);
   std::minstd_rand random(1);
   const auto any = [&](std::size_t size) {
     std::string bytes(size, '\0');
@@ -71,7 +72,7 @@ TEST(KeySchedule, ExpandsAsTheRfcsExampleDoes) {
 }
 
 TEST(KeySchedule, RefusesWhatItCannotDerive) {
-  ASSERT_NE(key_schedule_query(), nullptr);
+  ASSERT_NE(provider_query(), nullptr);
   int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
   const std::string secret(32, 's');
   const auto expands = [&](std::string_view key, const std::string& label, std::size_t size) {

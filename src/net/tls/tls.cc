@@ -9,10 +9,11 @@
 #include "base/read_ahead.h"
 #include "net/tls/certificates.h"
 #include "net/tls/client_records.h"
-#include "net/tls/key_schedule.h"
 #include "net/tls/openssl.h"
 #include "net/tls/pem.h"
+#include "net/tls/provider.h"
 #include "net/tls/tls_engine.h"
+#include "net/tls/verified_chains.h"
 
 namespace tidewave::net {
 namespace {
@@ -165,7 +166,7 @@ void decode_extensions_of_authorities(SSL_CTX* context) {
 
 Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bool needs_identity) {
   ERR_clear_error();
-  Context context(SSL_CTX_new_ex(nullptr, key_schedule_query(), method), SSL_CTX_free);
+  Context context(SSL_CTX_new_ex(nullptr, provider_query(), method), SSL_CTX_free);
   if (!context) return fail("cannot start TLS: {}", take_openssl_error());
   if (const Result<> narrowed = narrow_policy(context.get()); !narrowed) return fail(narrowed.error());
   refuse_finite_field_groups(context.get());
@@ -288,6 +289,10 @@ void TlsClient::offer_http2() {
 
 void TlsClient::use_own_records() {
   ClientRecords::prepare(context_.get());
+}
+
+void TlsClient::verify_each_chain_once() {
+  remember_verified_chains(context_.get());
 }
 
 Ssl TlsClient::new_connection(const std::string& host) const {

@@ -79,6 +79,8 @@ class TlsClient {
   // Lets ClientRecords take its connections over. Only for servers that send no ticket after their first
   // reply, as Tidewave's do not. Call before use.
   void use_own_records();
+  // See verified_chains.h. Call before use.
+  void verify_each_chain_once();
 
   // In the connecting state, with no BIO. Its handshake fails unless the server's certificate is valid for
   // `host`, a name or an IP address. asio::ssl::stream takes it over as `stream(socket, ssl.release())`.

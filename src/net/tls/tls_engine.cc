@@ -1,40 +1,21 @@
 #include "net/tls/tls_engine.h"
 
-#include <malloc.h>
 #include <openssl/ssl.h>
 
 #include <array>
-#include <cstring>
 
 #include "net/tls/key_schedule.h"
 #include "net/tls/openssl.h"
+#include "net/tls/openssl_memory.h"
 #include "net/tls/tls12_records.h"
 #include "net/tls/tls13_records.h"
 
 namespace tidewave::net {
 namespace {
 
-void wipe_and_free(void* memory, const char* /*file*/, int /*line*/) {
-  if (memory != nullptr) explicit_bzero(memory, malloc_usable_size(memory));
-  std::free(memory);
-}
-
-void* allocate(std::size_t size, const char* /*file*/, int /*line*/) {
-  return size == 0 ? nullptr : std::malloc(size);
-}
-
-void* move_and_wipe(void* memory, std::size_t size, const char* file, int line) {
-  void* moved = allocate(size, file, line);
-  if (moved == nullptr && size != 0) return nullptr;
-  if (moved != nullptr && memory != nullptr)
-    std::memcpy(moved, memory, std::min(size, malloc_usable_size(memory)));
-  wipe_and_free(memory, file, line);
-  return moved;
-}
-
-// OpenSSL frees a connection without wiping its traffic secrets. It takes this only before its first use.
-[[gnu::constructor(101)]] void wipe_what_openssl_frees() {
-  CRYPTO_set_mem_functions(allocate, move_and_wipe, wipe_and_free);
+// It stands in this file, which every program with a TLS server links.
+[[gnu::constructor(101)]] void prepare_openssl() {
+  wipe_what_openssl_frees();
 }
 
 OpenSslEngine& engine_of(const SSL* ssl) {

@@ -36,7 +36,12 @@ class TlsStream final : public Stream {
     Buffer& plain = plain_buffer();
     Buffer& wire = wire_buffer();
     const Transfer read = socket.receive(raw);
+    const bool was_established = established_;
     if (read.bytes > 0) open({raw.data(), read.bytes}, plain, wire);
+    const bool has_finished = established_ && !was_established && state_ == TlsEngine::State::kOpen;
+    remainder_awaits_reply_ = has_finished && !plain.empty();
+    // Under Nagle's algorithm the client's request waits for this.
+    if (has_finished && plain.empty() && wire.empty()) socket.acknowledge_now();
     remainder_.append(wire.view());
     if (remainder_.size() > kMostUnsent) state_ = TlsEngine::State::kFailed;
     return {plain.view(), read.bytes == raw.size(), read.ended || state_ != TlsEngine::State::kOpen};
@@ -118,7 +123,9 @@ class TlsStream final : public Stream {
   Sent send_remainder(const Socket& socket) {
     if (remainder_.empty()) return Sent::kAll;
     const std::size_t offered = remainder_.size();
-    const Transfer sent = socket.send(remainder_.view());
+    const Transfer sent = std::exchange(remainder_awaits_reply_, false)
+                              ? socket.send_with_next(remainder_.view())
+                              : socket.send(remainder_.view());
     remainder_.consume(sent.bytes);
     return outcome(sent, offered);
   }
@@ -153,6 +160,7 @@ class TlsStream final : public Stream {
   Buffer remainder_;                   // Sealed, but not taken by the socket.
   TlsEngine::State state_ = TlsEngine::State::kOpen;
   bool established_ = false;
+  bool remainder_awaits_reply_ = false;  // It is a ticket, and the first request has come.
   bool http2_ = false;
 };
 
