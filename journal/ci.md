@@ -73,3 +73,15 @@ A hash of each file in the source would also do, but needs a new configuration a
 `halve-edge-processor` lowered its site and `share-masters` refused a viewer, though nothing else ran on their sixteen cores. Both scenarios assume edges with room.
 The first two waves lagged by 3 to 23 s while ASan and a whole lint had the other sixteen, and the last by 0.2 to 3 s, as those ended. Alone on the same sixteen, the first wave used 11.5 of them, and its first two scenarios lagged by 0.7 s.
 So busy cores slow their neighbours, presumably as threads of one physical core, and that was more than the slack. `make test` now runs last and alone, on all cores. No scenario changed. It costs the aim of twelve minutes.
+
+## ThreadSanitizer's stage failed by chance
+
+It failed in a run of CI whose output we had only the end of, so the test is not known. `.ci/run` now repeats each failure at its end.
+The stage then failed in one of three runs on a busy machine. Its real-time tests failed in all of six runs with 24 at once on eight busy cores, with no report of a race. All failures had one of two causes.
+
+| Test | Why it was wrong | Now |
+|---|---|---|
+| `EdgeSending.DeliversEveryByte` | It looked for over 64 KiB unsent in the kernel. A thread that waits 100 ms for a core finds that all has left | It looks for one write of over 128 KiB, which no wait can hide. The pacing that it guards against wrote 64 KiB at a time, and today's smallest first write was 202 KiB |
+| Three of `Newcomers` | A hundred sanitized handshakes took longer than the server's 10 s for one, which these tests are not about | The fixture lifts that limit. The test of the limit sets its own |
+
+Five stages also ran side by side, each with a job for every core. The two with real-time tests now take turns, and those that only compute give way to them.

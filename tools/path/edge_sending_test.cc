@@ -1,9 +1,6 @@
 // The edge's way of sending, with its acknowledgement filter, over the path.
 #include <gtest/gtest.h>
-#include <linux/sockios.h>
-#include <netinet/in.h>
 #include <sched.h>
-#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -45,23 +42,6 @@ double tcp_counter(std::string_view wanted) {
   return -1;
 }
 
-// What the kernel holds and has not yet sent, of this process's connections on port 80.
-int unsent_in_kernel() {
-  constexpr int kDescriptors = 128;
-  int total = 0;
-  for (int descriptor = 0; descriptor < kDescriptors; ++descriptor) {
-    sockaddr_in address{};
-    socklen_t size = sizeof address;
-    int unsent = 0;
-    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
-        address.sin_family == AF_INET && ntohs(address.sin_port) == 80 &&
-        ioctl(descriptor, SIOCOUTQNSD, &unsent) == 0) {
-      total += unsent;
-    }
-  }
-  return total;
-}
-
 struct Case {
   const char* name;
   LinkMix links;
@@ -99,14 +79,17 @@ TEST_P(EdgeSending, DeliversEveryByte) {
       std::optional<Result<http::Response>> reply;
       const Handle call = viewer.send({"127.0.0.1", 80}, {.target = "/", .timeout = 60s},
                                       [&](Result<http::Response> got) { reply = std::move(got); });
-      int most_unsent = 0;
+      std::uint64_t written = (*server)->stats().bytes_sent;
+      std::uint64_t largest_write = 0;
       const auto has_come = [&] {
-        most_unsent = std::max(most_unsent, unsent_in_kernel());
+        const std::uint64_t before = std::exchange(written, (*server)->stats().bytes_sent);
+        largest_write = std::max(largest_write, written - before);
         return reply.has_value();
       };
       ASSERT_TRUE(loop.run_until(has_come, 90s));
       // BBR measures the path only while data waits. Without that, one late acknowledgement sets its rate.
-      EXPECT_GT(most_unsent, 64 << 10);
+      // The kernel sends at most 64 KiB of a write at once, so as much again has to wait.
+      EXPECT_GT(largest_write, 128 << 10);
       ASSERT_TRUE(reply && *reply && (*reply)->body.view() == segment.text);
     }
   }

@@ -13,6 +13,8 @@ class Newcomers : public TlsFixture {
  protected:
   Newcomers() {
     options.is_newcomer = [](std::string_view path) { return path == "/new"; };
+    // These tests are about order. How long a crowd's handshakes take depends on the machine.
+    options.limits.head_time = 1h;
   }
 
   // The loop does not run meanwhile.
