@@ -77,11 +77,12 @@ So busy cores slow their neighbours, presumably as threads of one physical core,
 ## ThreadSanitizer's stage failed by chance
 
 It failed in a run of CI whose output we had only the end of, so the test is not known. `.ci/run` now repeats each failure at its end.
-The stage then failed in one of three runs on a busy machine. Its real-time tests failed in all of six runs with 24 at once on eight busy cores, with no report of a race. All failures had one of two causes.
+The stage then failed in one of three runs on a busy machine. Its real-time tests failed in all of six runs with 24 at once on eight busy cores, with no report of a race. There were three causes.
 
 | Test | Why it was wrong | Now |
 |---|---|---|
 | `EdgeSending.DeliversEveryByte` | It looked for over 64 KiB unsent in the kernel. A thread that waits 100 ms for a core finds that all has left | It looks for one write of over 128 KiB, which no wait can hide. The pacing that it guards against wrote 64 KiB at a time, and today's smallest first write was 202 KiB |
 | Three of `Newcomers` | A hundred sanitized handshakes took longer than the server's 10 s for one, which these tests are not about | The fixture lifts that limit. The test of the limit sets its own |
+| `Meter.MissesNothingOfALoadOfKnownCost` | Its load worked for 2 ms and slept for 2, so it took under a tenth of the time if it woke late | The load works for as long as it has slept. The test is unchanged |
 
 Five stages also ran side by side, each with a job for every core. The two with real-time tests now take turns, and those that only compute give way to them.

@@ -84,10 +84,12 @@ Result<MeterCheck> check_meter(int core) {
     const auto began = Clock::now();
     Clock::duration worked{};
     for (auto now = began; now < began + kLength; now = Clock::now()) {
-      while (Clock::now() < now + kBurst) {
-      }
-      worked += Clock::now() - now;
       std::this_thread::sleep_for(kBurst);
+      // It works for as long as it has rested, so that it takes half of the time even if it wakes late.
+      const auto woke = Clock::now();
+      while (Clock::now() < woke + (woke - now)) {
+      }
+      worked += Clock::now() - woke;
     }
     check.known = std::chrono::duration<double>(worked) / (Clock::now() - began);
   };
