@@ -108,6 +108,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Crowded home links looked like a full link](crowded-homes-look-like-a-full-link.md)
 - [What a crowd still costs](crowds.md)
 - [One lost segment gave DASH an ad cue twice](cue-twice-after-a-lost-segment.md)
+- [Three ways in which a takeover lost or repeated an ad cue](cues-at-takeovers.md)
 - [A router that had lost the shields sent newcomers to a dead edge](cut-off-router-guesses.md)
 - [dash.js waited 28 s if it joined as an event began](dash-at-kick-off.md)
 - [DASH dropped a segment at the end of a clear lead](dash-clear-lead.md)

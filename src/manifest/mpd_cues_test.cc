@@ -82,6 +82,18 @@ TEST(MpdCues, OfASkippedDateStandWhereTheNextPeriodBegins) {
   }
 }
 
+TEST(MpdCues, OfATimeThatIsPlayedAgainAreNotRepeated) {
+  for (const int lag : {1, 2}) {
+    Fmp4Broadcast match;
+    match.publish();
+    publish_with(match, break_of(4, 10, kBreakOut));
+    match.restart();
+    match.publish(4, [&](AddSegment& each) { each.date = WallTime((each.number - lag) * 2s); });
+    EXPECT_THAT(cues_in(match), ElementsAre("0:4 /DAg")) << lag;
+    EXPECT_THAT(cues_in(match, kLevelThree - 1), testing::SizeIs(2)) << lag;
+  }
+}
+
 TEST(MpdCues, ThatWereDueBeforeASkippedDateAreNotRepeated) {
   Fmp4Broadcast match;
   publish_with(match, break_of(5, 10, kBreakOut));

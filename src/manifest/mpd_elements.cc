@@ -93,6 +93,10 @@ struct Place {
   timeline::Number number = 0;
 };
 
+constexpr Duration kDateError = 50ms;
+// How far back the dates of a backup that has taken over are looked for.
+constexpr Duration kLongestReplay = 1min;
+
 Place place_of(const timeline::Event& event, const timeline::Interval& interval, const timeline::Slot& slot) {
   for (const timeline::Interval::Member& member : interval.members) {
     const timeline::Track& track = *event.tracks[member.track];
@@ -129,6 +133,22 @@ Duration skipped_before(const timeline::Event& event, const Place& place) {
   const timeline::Slot& before = place.track->at(place.number - 1);
   const std::optional<WallTime>& date = place.track->at(place.number).date;
   return date && before.date ? std::max<Duration>(*date - *before.date - before.duration, 0s) : 0s;
+}
+
+// Whether an earlier slot has had the cue's date, as when a backup that lags plays that time again.
+bool is_replayed(const timeline::Event& event, const Place& place, const Cue& cue) {
+  if (place.track == nullptr || event.level < kLevelThree) return false;
+  const timeline::Slot& slot = place.track->at(place.number);
+  if (!slot.date) return false;
+  const WallTime date = *slot.date + cue.offset + kDateError;
+  Duration age{};
+  for (timeline::Number number = place.number - 1; place.track->has(number) && age < kLongestReplay;
+       --number) {
+    const timeline::Slot& earlier = place.track->at(number);
+    if (earlier.date && *earlier.date <= date && date < *earlier.date + earlier.duration) return true;
+    age += earlier.duration;
+  }
+  return false;
 }
 
 std::vector<Cue> cues_of(const timeline::Event& event, const Place& place, const timeline::Slot& slot) {
@@ -215,7 +235,6 @@ const timeline::Slot& marked_slot(const timeline::Event& event, const timeline::
 // interval.
 std::vector<Cue> cues_due(const timeline::Event& event, const timeline::Interval& interval,
                           const timeline::Slot& slot) {
-  constexpr Duration kDateError = 50ms;
   const auto is_ahead = [&](const Cue& cue) {
     return cue.offset > 0s && cue.offset + kDateError >= slot.duration;
   };
@@ -328,9 +347,11 @@ std::string event_streams(const timeline::Event& event, const timeline::DashPeri
         const auto stated = cue.range.empty() ? timed.end() : std::ranges::find(timed, id, &TimedCue::id);
         if (stated != timed.end()) {
           if (cue.length > 0s) stated->cue.length = cue.length;
-        } else if (start + cue.offset >= 0s || cue.range.empty() || !is_restated(event, interval, cue)) {
-          timed.push_back({start + cue.offset, id, cue});
+          continue;
         }
+        const bool is_past = !cue.range.empty() && (start + cue.offset < 0s ||
+                                                    is_replayed(event, place_of(event, interval, slot), cue));
+        if (!is_past || !is_restated(event, interval, cue)) timed.push_back({start + cue.offset, id, cue});
       }
     };
     for (const timeline::Slot* slot : interval.passed) add(*slot);

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <set>
 
 #include "base/text.h"
 #include "hls/attributes.h"
 #include "ingest/sequencer/cue_meaning.h"
+#include "ingest/sequencer/sources.h"
 
 namespace tidewave::ingest::sequencer {
 namespace {
@@ -80,6 +82,35 @@ void drop_listed_cues(const timeline::Track& slots, const Period& takeover,
       return true;
     });
   }
+}
+
+void drop_cues_listed_by_others(const std::deque<ListedMarker>& listed,
+                                std::vector<timeline::Marker>& passed) {
+  const auto repeats = [](const ListedMarker& one, const timeline::Marker* marker) {
+    return !one.is_own && !marker->until && *one.marker == *marker;
+  };
+  std::map<std::string, std::vector<const timeline::Marker*>> by_style;
+  for (const timeline::Marker& marker : passed) by_style[std::string(style_of(marker))].push_back(&marker);
+  std::map<std::string, std::ptrdiff_t, std::less<>> overlaps;
+  for (const auto& [style, markers] : by_style) {
+    std::vector<ListedMarker> alike;
+    std::ranges::copy_if(listed, std::back_inserter(alike),
+                         [&, &its = style](const ListedMarker& one) { return style_of(*one.marker) == its; });
+    std::ptrdiff_t& overlap = overlaps[style] = std::min(std::ssize(alike), std::ssize(markers));
+    while (!std::equal(alike.end() - overlap, alike.end(), markers.begin(), repeats)) --overlap;
+  }
+  std::erase_if(passed, [&](const timeline::Marker& marker) {
+    const std::string_view style = style_of(marker);
+    if (!style.empty()) return overlaps.find(style)->second-- > 0;
+    return std::ranges::any_of(listed, [&](const ListedMarker& one) { return repeats(one, &marker); });
+  });
+}
+
+bool has_cue_ahead(const Context& context, const timeline::Track& slots, const Pending& pending) {
+  if (std::ranges::all_of(pending.entry.markers, [](const auto& marker) { return marker.until.has_value(); }))
+    return false;
+  return is_dated_after(slots.newest(), pending.entry) ||
+         (shown_until(context) + -kLongestAwaited).is_before(pending, pending.made);
 }
 
 void drop_cues_in_force(const timeline::Track& slots, const Period& takeover,

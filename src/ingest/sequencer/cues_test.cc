@@ -136,10 +136,49 @@ TEST_F(CuesAtTakeovers, KeepTheNextShortAdWhoseDateTheMainNeverReached) {
   EXPECT_THAT(markers(), ElementsAre("7 " + cue(7, true, true), "10 " + cue(10, true, true)));
 }
 
-TEST_F(CuesAtTakeovers, LoseTheNextShortAdThatNothingTellsFromTheLast) {
+TEST_F(CuesAtTakeovers, KeepTheNextShortAdIfTheBackupHasTheLastToo) {
   main.tags = backup.tags = {{7, cue(7, true, true)}, {10, cue(10, true, true)}};
   play(10, 16, 2);
+  EXPECT_THAT(markers(), ElementsAre("7 " + main.tags[7], "10 " + main.tags[10]));
+}
+
+TEST_F(CuesAtTakeovers, AreLostByABackupThatIsFarAheadWithoutDates) {
+  main.tags = backup.tags = {{17, "#EXT-X-CUE-OUT:6"}, {20, "#EXT-X-CUE-IN"}};
+  play(20, 26, 12);
   EXPECT_KNOWN_ISSUE("short-ads-at-a-takeover", markers().size(), /*wanted=*/2U, /*today=*/1U);
+}
+
+TEST_F(CuesAtTakeovers, LoseTheNextShortAdThatNothingTellsFromTheLast) {
+  main.tags = {{7, cue(7, true, true)}};
+  backup.tags = {{10, cue(10, true, true)}};
+  play(10, 16, 2);
+  EXPECT_KNOWN_ISSUE("short-ads-at-a-takeover", markers().size(), /*wanted=*/2U, /*today=*/1U);
+}
+
+TEST_F(CuesAtTakeovers, EndABreakInTheWordsThatEndedTheLast) {
+  const std::string out = "#EXT-X-CUE-OUT:6";
+  const std::string in = "#EXT-X-CUE-IN";
+  main.tags = backup.tags = {{3, out}, {6, in}, {12, out}, {15, in}};
+  play(15, 21, 2);
+  ASSERT_THAT(listed(0), HasSubstr("m14 | b17"));
+  EXPECT_THAT(markers(), ElementsAre("3 " + out, "6 " + in, "12 " + out, "15 " + in));
+}
+
+TEST_F(CuesAtTakeovers, OfTheTimeThatABackupSkipsAreKeptOnce) {
+  for (const auto& [ahead, is_dated] : {std::pair(3, false), {4, false}, {3, true}, {12, true}}) {
+    channel = fmt::format("ahead{}{}", ahead, is_dated);
+    main.tags.clear();
+    for (int number = 0; is_dated && number < 40; ++number) {
+      main.tags[number] = fmt::format("#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:{:02}:{:02}.000Z\n",
+                                      number / 30, number % 30 * 2);
+    }
+    main.tags[17] += "#EXT-X-CUE-OUT:6";
+    main.tags[20] += "#EXT-X-CUE-IN";
+    backup.tags = main.tags;
+    play(20, 26, ahead);
+    ASSERT_THAT(listed(0), HasSubstr(fmt::format("m19 | b{}", 20 + ahead)));
+    EXPECT_THAT(markers(), ElementsAre("17 #EXT-X-CUE-OUT:6", "20 #EXT-X-CUE-IN")) << channel;
+  }
 }
 
 TEST_F(CuesAtTakeovers, BeginABreakWhenTheLastHasRunOutInTheSameWords) {

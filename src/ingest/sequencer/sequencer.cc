@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ingest/sequencer/cues.h"
 #include "ingest/sequencer/ending.h"
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/holes.h"
@@ -117,8 +118,10 @@ void forget_entries(Context& context, const Run& run) {
       const Pending& oldest = feed.pending.begin()->second;
       const Period* period = closed_period_of(program, id, oldest);
       const bool is_awaited = (id == program.air && !is_over) || (period != nullptr && period->id >= at);
-      const bool is_useless = is_over || !spare_until.is_before(oldest, oldest.made) ||
-                              oldest.since + 2 * kMostLag < context.now();
+      const bool is_spare =
+          spare_until.is_before(oldest, oldest.made) ||
+          (stands_by && track != nullptr && has_cue_ahead(context, context.slots(*track), oldest));
+      const bool is_useless = is_over || !is_spare || oldest.since + 2 * kMostLag < context.now();
       const bool is_crowded =
           feed.pending.size() > kMostAwaited || (!oldest.is_whole() && missing > kMostMissing);
       if (!is_crowded && (is_awaited || !is_useless)) break;
