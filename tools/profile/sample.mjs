@@ -3,7 +3,7 @@
 import { readFileSync, readdirSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const READY_POLL_MS = 100;
+const READY_POLL_MS = 50;
 const METRICS_EVERY_S = 5;
 // The histograms that time a segment's way, and the counters that explain them.
 const KEPT_METRICS =
@@ -115,20 +115,35 @@ const urls = adminUrls(config);
 const models = read("/proc/cpuinfo").match(/^model name.*$/gm) ?? [];
 write({ processor: models[0]?.split(": ")[1], cores: models.length });
 
+const allPids = () => readdirSync("/proc").filter((entry) => /^\d+$/.test(entry));
+
 const known = new Set();
+/** @param {string} name @param {string} pid */
+function notice(name, pid) {
+  if (!urls.has(name) || known.has(pid)) return;
+  known.add(pid);
+  watchStart(name, pid);
+}
+
+// A node is ready in under a second, so it must be noticed between two samples.
+let sampled = new Set(allPids());
+setInterval(() => {
+  for (const pid of allPids()) if (!sampled.has(pid) && !known.has(pid)) notice(nameOf(pid) ?? "", pid);
+}, READY_POLL_MS);
+
 let scrapedRound = 0;
 for (let second = 0; second < Number(seconds); ++second) {
   await sleep(1000 - (Date.now() % 1000));
   const round = Math.floor(Date.now() / 1000 / METRICS_EVERY_S);
   const processes = [];
-  for (const pid of readdirSync("/proc").filter((entry) => /^\d+$/.test(entry))) {
+  sampled = new Set(allPids());
+  for (const pid of sampled) {
     const name = nameOf(pid);
     const times = name && timesOf(pid);
     if (!name || !times) continue;
     processes.push([name, Number(pid), ...times]);
     if (!urls.has(name)) continue;
-    if (!known.has(pid)) watchStart(name, pid);
-    known.add(pid);
+    notice(name, pid);
     if (round !== scrapedRound) scrape(name, pid);
   }
   scrapedRound = round;
