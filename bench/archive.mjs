@@ -5,10 +5,12 @@
 //   node bench/archive.mjs site [--edges 30] [--viewers 13000] [--long 4] [--hours 4] [--bytes 10000]
 //     Viewers start over at random points of one rendition, beside 300 who watch live. Each edge can hold a tenth of
 //     the windows. It times them with cold caches, with warm ones, and after an edge has died.
-//   node bench/archive.mjs disk [--hours 1] [--bytes 1000000]
-//     One edge serves segments from `cache_dir`, and then nginx from its cache. It needs nginx and h2load.
+//   node bench/archive.mjs disk [--hours 1] [--bytes 1000000] [--tls 1] [--cold 1]
+//     One edge serves segments from `cache_dir`, and then nginx from its cache, three times. It needs nginx and h2load.
+//     With --cold, each pass finds none of the files in the kernel's memory.
 //   node bench/archive.mjs origin [--long 2] [--hours 4]
 //     How long an origin takes to be ready and to be repaired, after a restart and on an empty folder.
+import { execSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -34,11 +36,15 @@ const DEFAULTS = {
 };
 const { values, positionals } = parseArgs({
   allowPositionals: true,
-  options: Object.fromEntries(Object.keys(DEFAULTS.nodes).map((name) => [name, { type: "string" }])),
+  options: Object.fromEntries(
+    [...Object.keys(DEFAULTS.nodes), "tls", "cold"].map((name) => [name, { type: "string" }]),
+  ),
 });
 const mode = /** @type {keyof typeof DEFAULTS} */ (positionals[0]);
 if (!(mode in DEFAULTS)) throw new Error("say nodes, site, disk or origin");
 const size = {
+  tls: 0,
+  cold: 0,
   ...DEFAULTS[mode],
   ...Object.fromEntries(Object.entries(values).map(([name, value]) => [name, Number(value)])),
 };
@@ -48,7 +54,7 @@ const range = (/** @type {number} */ count) => [...Array(count).keys()];
 const now = () => performance.now();
 
 const workspace = new Workspace(mkdtempSync(join(tmpdir(), "tidewave-archive-bench-")));
-const cluster = await Cluster.create(workspace, { edges: size.edges });
+const cluster = await Cluster.create(workspace, { edges: size.edges, init: size.tls ? ["--tls"] : [] });
 const publisher = new Publisher({ url: cluster.origins[0].url, token: cluster.token });
 
 /** @param {string} table @param {string} lines */
@@ -340,6 +346,9 @@ async function measureDisk([channel]) {
     NODELAY: "on",
     FIRST_READ: "4k",
     PORT: port,
+    TLS_PORT: port + 1,
+    TLS_BUFFER: "64k",
+    CERT_AND_KEY: `${folder}/edge.pem`,
     SEND_BUFFER: "",
     ORIGIN_PORT: new URL(edge.url).port,
   };
@@ -347,10 +356,11 @@ async function measureDisk([channel]) {
     "max_size=1g",
     "max_size=1000g",
   );
-  const plain = `${template.slice(0, template.lastIndexOf("server {"))}}`;
+  const pem = `-keyout ${blanks.CERT_AND_KEY} -out ${blanks.CERT_AND_KEY}`;
+  execSync(`openssl req -x509 -newkey ec -pkeyopt group:P-256 -nodes -subj /CN=edge ${pem}`, { stdio: "ignore" });
   writeFileSync(
     `${folder}/nginx.conf`,
-    plain.replace(/@(\w+)@/g, (_, name) => `${blanks[name]}`),
+    template.replace(/@(\w+)@/g, (_, name) => `${blanks[name]}`),
   );
   const nginx = workspace.start([
     "nginx",
@@ -363,12 +373,17 @@ async function measureDisk([channel]) {
   ]);
   await until("nginx", () => once(connect(port, "127.0.0.1").unref(), "connect"));
   const servers = [
-    { name: "tidewave", url: edge.url, pid: edge.child?.process.pid },
-    { name: "nginx", url: `http://127.0.0.1:${port}`, pid: nginx.process.pid },
+    { name: "tidewave", url: size.tls ? edge.entry.tls_url : edge.url, pid: edge.child?.process.pid },
+    { name: "nginx", url: size.tls ? `https://127.0.0.1:${port + 1}` : `http://127.0.0.1:${port}`, pid: nginx.process.pid },
   ];
   // The first pass fills the caches. Each client has segments of its own, so that none is served from memory.
   for (const pass of range(4)) {
     for (const { name, url, pid } of servers) {
+      if (size.cold)
+        execSync(
+          `sync -f .; find nginx cluster/cache -type f -exec dd if={} iflag=nocache count=0 status=none ';'`,
+          { cwd: workspace.folder },
+        );
       const [began, cpu] = [now(), cpuSeconds(pid)];
       const outputs = range(8).map((client) => {
         const own = channel.names.slice(0, WINDOW).filter((_, number) => number % 8 === client);

@@ -109,6 +109,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Bounding what a shield has in flight](shield-send-window.md)
 - [Slow shields in a large fleet](slow-shields.md)
 - [Pooling a site's caches](site-pool.md)
+- [Start-over from disk](disk-reads.md)
 - [Bodies and pages carry their own charge](memory-charges.md)
 
 ## Overload

@@ -68,4 +68,4 @@ XXH3 would be quicker still, but whoever can write to the disk could forge it. W
 **Why ebb3d057 was reverted.** An independent reader (a model) found that the file's length went to OpenSSL as an `int`. On a real edge, a file that grew by 2 GiB after its first read aborted the process.
 One that grew by exactly 4 GiB passed the check and stayed in the cache, as only its first bytes were covered. Nothing but the read's timeout of 500 ms kept it from a viewer.
 The scheme itself held: flipped, cut, extended, swapped and deleted files of ordinary sizes gave no wrong byte in 5,845 answers, through restarts and a shield's death.
-To bring it back, keep the length beside the tag and compare it first, test both lengths, and reword promise 1 and [the manual](../docs/reference/replay.md#disk-caches), which say that every read is checked by SHA-256.
+To bring it back, keep the length beside the tag and compare it first, test both lengths, and reword promise 1 and [the manual](../docs/reference/replay.md#disk-caches), which say that every read is checked by SHA-256. [That has since been done](disk-reads.md).

@@ -22,16 +22,30 @@ void BodyBuffer::reserve_for_sending(std::size_t size) {
   append(std::exchange(text_, {}));
 }
 
+void BodyBuffer::make_room(std::size_t more) {
+  if (!pages_ || more <= room_in_pages_ - size_in_pages_) return;
+  text_ = view();
+  pages_.reset();
+  size_in_pages_ = room_in_pages_ = 0;
+}
+
 void BodyBuffer::append(std::string_view piece) {
-  if (pages_ && piece.size() > room_in_pages_ - size_in_pages_) {
-    text_ = view();
-    pages_.reset();
-    size_in_pages_ = room_in_pages_ = 0;
-  }
+  make_room(piece.size());
   if (pages_) {
     size_in_pages_ += piece.copy(pages_.get() + size_in_pages_, piece.size());
   } else {
     text_ += piece;
+  }
+}
+
+void BodyBuffer::append_from(std::size_t most, const std::function<std::size_t(std::span<char>)>& read) {
+  make_room(most);
+  const std::size_t before = size();
+  if (pages_) {
+    size_in_pages_ += read({pages_.get() + before, most});
+  } else {
+    text_.resize(before + most);
+    text_.resize(before + read({text_.data() + before, most}));
   }
 }
 
@@ -53,8 +67,14 @@ Bytes BodyBuffer::take() {
   bytes.can_be_lent_ = whole.pages_ != nullptr;
   if (!whole.sha256_) return bytes;
 
-  const auto owner = std::make_shared<std::pair<Digest, std::shared_ptr<const void>>>(Digest(), bytes.owner_);
-  EVP_DigestFinal_ex(whole.sha256_.get(), owner->first.bytes.data(), nullptr);
+  Digest digest;
+  EVP_DigestFinal_ex(whole.sha256_.get(), digest.bytes.data(), nullptr);
+  return with_digest(std::move(bytes), digest);
+}
+
+Bytes BodyBuffer::with_digest(Bytes bytes, const Digest& digest) {
+  const auto owner = std::make_shared<std::pair<Digest, std::shared_ptr<const void>>>(digest, bytes.owner_);
+  bytes.for_one_thread_ = false;
   bytes.owner_ = {owner, &owner->first};
   bytes.owner_is_digest_ = true;
   return bytes;

@@ -2,7 +2,9 @@
 // body can so do the hashing, while the bytes are in its processor's cache.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -23,15 +25,22 @@ class BodyBuffer {
   void reserve_for_sending(std::size_t size);
 
   void append(std::string_view piece);
+  // Lets `read` write up to `most` bytes in their place. It gives their number.
+  void append_from(std::size_t most, const std::function<std::size_t(std::span<char>)>& read);
   // Hashes what has come since the last call.
   void hash();
   // Leaves it empty. If hash() has been called, the bytes come with their digest.
   Bytes take();
 
  private:
+  friend class Fingerprint;
+
   struct FreeContext {
     void operator()(evp_md_ctx_st* context) const;
   };
+
+  static Bytes with_digest(Bytes bytes, const Digest& digest);
+  void make_room(std::size_t more);
 
   std::string text_;
   std::shared_ptr<char> pages_;  // If set, in place of `text_`.

@@ -31,6 +31,18 @@ std::uint64_t space_for(std::uint64_t size) {
   return (size / kFileSystemBlock + 1) * kFileSystemBlock;
 }
 
+struct CheckedFile {
+  VerifiedBody body;
+  Fingerprint fingerprint;
+};
+
+Result<CheckedFile> check_file(const Bytes& bytes, const Digest& digest,
+                               const std::optional<Fingerprint>& known) {
+  const auto body = known ? known->check(bytes, digest) : VerifiedBody::check(bytes, digest);
+  if (!body) return fail("a file is gone, or has wrong bytes");
+  return CheckedFile{*body, known ? *known : Fingerprint(*body)};
+}
+
 }  // namespace
 
 DiskCache::DiskCache(Scheduler& scheduler, Disk& disk, metrics::Registry& metrics, std::uint64_t limit)
@@ -95,23 +107,24 @@ void DiskCache::read(const Digest& digest, Found found) {
     unread_until_ = scheduler_.now() + kUnreadFor;
     std::exchange(late.found, nullptr)(std::nullopt);
   });
-  const auto finish = [this, digest, read](const Result<VerifiedBody>& body) {
+  const auto finish = [this, digest, read](const Result<CheckedFile>& file) {
     --reads_;
     read->timeout.reset();
-    if (!body) {
-      complain(body.error().message);
+    if (!file) {
+      complain(file.error().message);
       erase(digest);
+    } else if (const auto kept = index_.find(digest); kept != index_.end()) {
+      kept->second->fingerprint = file->fingerprint;
     }
     if (!read->found) return;
-    if (body) hits_.Increment();
-    read->found(body ? std::optional(*body) : std::nullopt);
+    if (file) hits_.Increment();
+    read->found(file ? std::optional(file->body) : std::nullopt);
   };
-  const auto check = [this, digest, finish](const Result<std::optional<Bytes>>& file) {
+  const auto check = [this, digest, known = item->fingerprint,
+                      finish](const Result<std::optional<Bytes>>& file) {
     if (!file) return finish(fail(file.error()));
-    scheduler_.offload(Scheduler::Lane::kShort, [bytes = file->value_or(Bytes()), digest, finish] {
-      return [finish, body = VerifiedBody::check(bytes.for_sending(), digest)] {
-        body ? finish(*body) : finish(fail("a file is gone, or has wrong bytes"));
-      };
+    scheduler_.offload(Scheduler::Lane::kShort, [bytes = file->value_or(Bytes()), digest, known, finish] {
+      return [finish, checked = check_file(bytes.for_sending(), digest, known)] { finish(checked); };
     });
   };
   disk_.read(Disk::Lane::kLiveRead, file_path(digest, item->listed->first), check);

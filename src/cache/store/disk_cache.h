@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 
+#include "base/fingerprint.h"
 #include "base/metrics.h"
 #include "base/ports.h"
 #include "cache/store/listing.h"
@@ -43,6 +44,7 @@ class DiskCache {
     ByListing::iterator listed;
     std::uint64_t cost = 0;
     bool is_written = true;
+    std::optional<Fingerprint> fingerprint;  // From the first read, which checks the SHA-256.
   };
   using Items = std::list<Item>;  // The next to be evicted comes first.
 

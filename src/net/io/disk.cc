@@ -12,6 +12,7 @@
 #include <mutex>
 #include <system_error>
 
+#include "base/body_buffer.h"
 #include "base/object_size.h"
 
 namespace tidewave::net {
@@ -47,17 +48,29 @@ class OpenFile {
   Bytes read() const {
     const std::size_t size = credible_size();
     const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
-    std::size_t filled = 0;
-    while (filled < size) {
-      const std::size_t got =
-          check(::pread(descriptor_, buffer.get() + filled, size - filled, off_t(filled)));
-      if (got == 0) break;
-      filled += got;
-    }
-    return {buffer, {buffer.get(), filled}};
+    return {buffer, {buffer.get(), read_into({buffer.get(), size})}};
+  }
+
+  Bytes read_for_sending() const {
+    const std::size_t size = credible_size();
+    BodyBuffer buffer;
+    buffer.reserve_for_sending(size);
+    buffer.append_from(size, std::bind_front(&OpenFile::read_into, this));
+    return buffer.take();
   }
 
  private:
+  std::size_t read_into(std::span<char> room) const {
+    std::size_t filled = 0;
+    while (filled < room.size()) {
+      const std::size_t got =
+          check(::pread(descriptor_, room.data() + filled, room.size() - filled, off_t(filled)));
+      if (got == 0) break;
+      filled += got;
+    }
+    return filled;
+  }
+
   // No file of ours has a longer run of zeros than an upload can. After a longer hole the length is corrupt,
   // and may be terabytes. Enough of the hole is counted that the file does not pass for whole.
   std::size_t credible_size() const {
@@ -106,10 +119,10 @@ void check_reserve(const fs::path& root, const fs::space_info& space, std::size_
   }
 }
 
-std::optional<Bytes> read_file(const fs::path& path, bool from_device) try {
+std::optional<Bytes> read_file(const fs::path& path, Disk::Lane lane) try {
   const OpenFile file(path, O_RDONLY);
-  if (from_device) file.drop_cached();
-  return file.read();
+  if (lane == Disk::Lane::kBackground) file.drop_cached();
+  return lane == Disk::Lane::kLiveRead ? file.read_for_sending() : file.read();
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::no_such_file_or_directory) throw;
   return std::nullopt;
@@ -174,7 +187,7 @@ class FolderDisk final : public Disk {
     run(lane, std::move(done), [=, this] { fs::remove(root_ / path); });
   }
   void read(Lane lane, std::string path, std::function<void(Result<std::optional<Bytes>>)> done) override {
-    run(lane, std::move(done), [=, this] { return read_file(root_ / path, lane == Lane::kBackground); });
+    run(lane, std::move(done), [=, this] { return read_file(root_ / path, lane); });
   }
   void list(Lane lane, std::string folder, std::function<void(Result<std::vector<File>>)> done) override {
     run(lane, std::move(done), [=, this] { return list_files(root_ / folder); });

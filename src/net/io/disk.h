@@ -3,7 +3,8 @@
 // Files in subfolders leave the last 512 MiB of the file system, or its last tenth if that is less, to those
 // at the top. An origin that is full of segments can thus still record the decision to delete some.
 //
-// Reads of the background lane bypass the page cache, so that they find what the device has lost.
+// Reads of the background lane bypass the page cache, so that they find what the device has lost. Those of
+// the live lane go straight into the pages from which they are sent.
 #pragma once
 
 #include <filesystem>

@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <numeric>
+
 #include "net/io/loop.h"
 
 namespace tidewave::net {
@@ -77,6 +79,18 @@ TEST_F(DiskTest, HolesThatAnUploadCouldHaveAreRead) {
   std::filesystem::resize_file(folder_ / "data/file", 32 << 20);
   ASSERT_TRUE(run(&Disk::append, "file", Bytes("more")));
   EXPECT_TRUE(read("file").value_or(Bytes()).view().ends_with("more"));
+}
+
+TEST_F(DiskTest, ALiveReadOfAnySizeIsWholeAndNeedsNoCopyForSending) {
+  lane_ = Disk::Lane::kLiveRead;
+  for (const std::size_t size : {0, 1, (64 << 10) - 1, 64 << 10, 3'000'001}) {
+    std::string content(size, '\0');
+    std::iota(content.begin(), content.end(), 1);
+    ASSERT_TRUE(run(&Disk::write, "file", Bytes(content)));
+    const Bytes found = read("file").value_or(Bytes("no file"));
+    EXPECT_TRUE(found.view() == content) << size;
+    EXPECT_EQ(static_cast<const void*>(found.for_sending().data()), found.data()) << size;
+  }
 }
 
 TEST_F(DiskTest, AMissingFileIsAnErrorOnlyForASyncOrAnAppend) {
