@@ -28,6 +28,10 @@ void LogPublisher::append(Bytes encoded_entry, timeline::State after) {
     entries_.pop_front();
   }
   signatures_.erase(signatures_.begin(), signatures_.upper_bound(kept_after()));
+  drop_old_snapshot();
+}
+
+void LogPublisher::drop_old_snapshot() {
   if (snapshot_ && snapshot_->position < oldest_snapshot()) snapshot_.reset();
 }
 
@@ -41,6 +45,22 @@ void LogPublisher::Cursor::acknowledge(const Query& query) {
 
 std::uint64_t LogPublisher::bytes_after(timeline::Position position) const {
   return position >= state_.position() ? 0 : appended_ - entries_[position - kept_after()].offset;
+}
+
+// A snapshot is reused while it is only a few entries old. The rest of the kept ones cover the time until its
+// receiver has asked for those that follow. Every receiver is sent all entries from here on, so they must
+// also be small beside the snapshot.
+timeline::Position LogPublisher::oldest_snapshot() const {
+  const std::uint64_t most =
+      std::max<std::uint64_t>(kWindow / 4, snapshot_ ? snapshot_->outline.size / 16 : 0);
+  const auto few = entries_.end() - static_cast<std::ptrdiff_t>(std::min(entries_.size(), kFewEntries) / 2);
+  const auto first = std::partition_point(few, entries_.end(),
+                                          [&](const Kept& kept) { return appended_ - kept.offset > most; });
+  const timeline::Position by_size = state_.position() - (entries_.end() - first);
+  // Its size is not known while it is encoded.
+  if (!snapshot_ || snapshot_->whole) return by_size;
+  return std::clamp<timeline::Position>(snapshot_->position, state_.position() - (entries_.end() - few),
+                                        by_size);
 }
 
 Update LogPublisher::next(Cursor& cursor) const {
@@ -83,6 +103,7 @@ Update LogPublisher::since(const Query& query) const {
 }
 
 void LogPublisher::send_snapshot(Scheduler& scheduler, http::Responder responder, bool if_small) {
+  drop_old_snapshot();
   if (!snapshot_) {
     snapshot_ = std::make_shared<Snapshot>(
         Snapshot{state_.position(), {.history = state_.history(), .oldest = kept_after()}});

@@ -80,11 +80,8 @@ class LogPublisher {
     std::uint64_t offset = 0;  // The bytes of all entries before it.
   };
 
-  // A snapshot is reused while it is only a few entries old. The rest of the kept ones cover the time until
-  // its receiver has asked for those that follow.
-  timeline::Position oldest_snapshot() const {
-    return state_.position() - std::min(entries_.size(), kFewEntries) / 2;
-  }
+  timeline::Position oldest_snapshot() const;
+  void drop_old_snapshot();
   timeline::Position kept_after() const { return state_.position() - entries_.size(); }
   std::uint64_t bytes_after(timeline::Position position) const;
   void end_with_signature(Update& update, timeline::Position& sent) const;

@@ -17,5 +17,16 @@ TEST(LogPublisher, ASnapshotIsNoLargerThanTheTimelineIsInMemory) {
   EXPECT_LE(broadcast.state().snapshot().size(), kSegments * sizeof(timeline::Slot));
 }
 
+TEST(LogPublisher, ACacheThatStartsIsSentFewEntriesBesideItsSnapshot) {
+  Broadcast broadcast;
+  broadcast.publish();
+  const timeline::Master master{.variants = {{.bandwidth = 1, .other_attributes = std::string(3000, 'x')}}};
+  for (std::size_t count = 0; count < 2 * LogPublisher::kFewEntries; ++count)
+    broadcast.commit({{std::string(Broadcast::kChannel), timeline::SetMaster{master}}});
+  const Update first = broadcast.feed.since({});
+  ASSERT_GT(first.oldest_snapshot, 0);
+  EXPECT_LE(3000 * (first.position - first.oldest_snapshot), 64 << 10);
+}
+
 }  // namespace
 }  // namespace tidewave::cache
