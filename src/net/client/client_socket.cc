@@ -142,7 +142,8 @@ void ClientSocket::begin_tls(const std::shared_ptr<Attempt>& attempt) {
   SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE |
                                SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   SSL_set_read_ahead(ssl_.get(), 1);
-  SSL_set_default_read_buffer_len(ssl_.get(), kTlsReadAhead);
+  // It would be allocated and wiped for each flight of the handshake, and then hardly be used.
+  if (!ClientRecords::is_prepared(ssl_.get())) SSL_set_default_read_buffer_len(ssl_.get(), kTlsReadAhead);
   shake_hands(attempt);
 }
 
@@ -163,7 +164,11 @@ void ClientSocket::shake_hands(const std::shared_ptr<Attempt>& attempt) {
 
 void ClientSocket::after_handshake_step(const std::shared_ptr<Attempt>& attempt) {
   const Transfer& step = attempt->handshake_step;
-  if (step.bytes > 0) return attempt->done({});
+  if (step.bytes > 0) {
+    // ClientRecords can take over only between two records.
+    if (ClientRecords::is_prepared(ssl_.get())) SSL_set_read_ahead(ssl_.get(), 0);
+    return attempt->done({});
+  }
   if (!step.error.empty()) {
     const long verdict = SSL_get_verify_result(ssl_.get());
     return attempt->fail(Kind::kBroken,

@@ -76,6 +76,10 @@ void ClientRecords::prepare(SSL_CTX* context) {
   SSL_CTX_set_msg_callback(context, note_message);
 }
 
+bool ClientRecords::is_prepared(const SSL* ssl) {
+  return SSL_CTX_get_keylog_callback(SSL_get_SSL_CTX(ssl)) == note_secret;
+}
+
 std::unique_ptr<ClientRecords> ClientRecords::take_over(SSL* ssl) {
   const NotedKeys* keys = noted_keys_of(ssl);
   if (keys == nullptr || keys->have_changed || SSL_has_pending(ssl) == 1) return nullptr;

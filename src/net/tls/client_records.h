@@ -28,6 +28,7 @@ class ClientRecords {
  public:
   // Has the context's connections note their keys.
   static void prepare(ssl_ctx_st* context);
+  static bool is_prepared(const ssl_st* ssl);
   // Call after OpenSSL has read data, and while it has no record half written. By then it has dealt with the
   // server's tickets, or its refusal of our certificate. Null if OpenSSL must carry on, for now or for good.
   static std::unique_ptr<ClientRecords> take_over(ssl_st* ssl);

@@ -240,8 +240,10 @@ Result<> TlsServer::reload(const TlsServerOptions& options) {
 }
 
 Ssl TlsServer::new_connection() const {
-  const std::lock_guard lock(mutex_);
-  Ssl ssl = make_ssl(context_.get());
+  std::unique_lock lock(mutex_);
+  const Context context = context_;
+  lock.unlock();
+  Ssl ssl = make_ssl(context.get());
   SSL_set_accept_state(ssl.get());
   return ssl;
 }
