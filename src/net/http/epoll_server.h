@@ -126,6 +126,7 @@ class EpollServer final : public Server, private Connection::Owner {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.
   bool may_accept_ = false;
   bool handshakes_are_overdue_ = false;  // When one was last begun.
+  bool is_flooded_ = false;              // They have been, and the listen queue has not been empty since.
   bool awaiting_ = false;
   bool was_behind_ = false;  // As the loop was last told, like the next.
   bool was_connecting_ = false;

@@ -203,6 +203,27 @@ TEST_F(Newcomers, AreAcceptedLittleFasterThanGreetedOnceHandshakesAreOverdue) {
   for (SecureClient* client : crowd) EXPECT_EQ(client->ask(get("/")).status, 200);
 }
 
+TEST_F(Newcomers, AreAcceptedNoFasterThanGreetedUntilAFloodHasEnded) {
+  options.is_newcomer = nullptr;
+  options.limits.handshake_wait = 0s;
+  start_tls();
+  std::vector<SecureClient*> crowd(kCrowd);
+  for (SecureClient*& client : crowd) client = &greet(nullptr);
+  ASSERT_TRUE(eventually([&] { return std::ranges::any_of(crowd, [](auto* one) { return has_heard(*one); }); }));
+  for (int i = 0; i < 2 * kCrowd; ++i) crowd.push_back(&greet(nullptr));
+  // Finishing a handshake takes a round of its own.
+  const auto count_greeted = [&] {
+    return std::ranges::count_if(crowd, [](SecureClient* client) { return SSL_do_handshake(client->ssl()) == 1; });
+  };
+  ASSERT_TRUE(eventually([&] { return count_greeted() >= kCrowd / 2; }));
+  EXPECT_LE(server->stats().accepted, kCrowd + count_greeted() + 2);
+
+  for (SecureClient* client : crowd) EXPECT_EQ(client->ask(get("/")).status, 200);
+  for (int i = 0; i < kCrowd; ++i) greet(nullptr);
+  ASSERT_TRUE(eventually([&] { return server->stats().accepted > crowd.size(); }));
+  EXPECT_GT(server->stats().accepted, crowd.size() + 1);
+}
+
 TEST_F(Newcomers, WhoLeaveTheQueueForHandshakesAreClosedOutOfTurn) {
   options.is_newcomer = nullptr;
   options.limits.handshake_wait = 1h;

@@ -66,7 +66,10 @@ bool EpollServer::accept_some(Instant end) {
   // Accepting those who will never be greeted would take the time for those who could be. The excess then
   // stays in the listen queue, which shortens.
   handshakes_are_overdue_ &= !handshakes_.empty();
-  const int most = handshakes_are_overdue_ ? 1 : kAcceptsPerRound;
+  // With nobody to put first, it then accepts one for each that it greets, until that queue is empty.
+  is_flooded_ |= handshakes_are_overdue_ && !service_.options.is_newcomer;
+  if (is_flooded_ && !handshakes_.empty() && handshakes_.front().handshake_begun()) return true;
+  const int most = handshakes_are_overdue_ || is_flooded_ ? 1 : kAcceptsPerRound;
   int accepted = 0;
   do {
     const double use = service_.options.use_reserve ? 0 : connections_in_process / allowed;
@@ -84,6 +87,7 @@ bool EpollServer::accept_some(Instant end) {
       if (!admits || admits(socket.descriptor())) add(std::move(socket), peer);
     } else if (errno != ECONNABORTED) {
       may_accept_ = errno != EAGAIN;
+      is_flooded_ &= may_accept_;
       if (!may_accept_) listen_queue_.note(accepted, 0, loop_.now());
       return false;
     }
