@@ -23,8 +23,22 @@ So while handshakes are overdue, a round now accepts one. The kernel drops the e
 | Router, also accepting slowly | 433 | 1,299 | 275 |
 
 The last had recovered 5 s after the arrivals fell to half of its capacity. The aim was 80% of the capacity, and it kept 64%.
+
+**One in a round was still two for each answer,** because a handshake takes two rounds. Counters showed that hardly any handshake was wasted: 4 of 61,000 timeouts came after the router had answered a hello.
+But it accepted 2.1 connections for each answer, and the others were only closed again. So a port that puts nobody first now accepts one for each handshake that it begins, from when handshakes are overdue until its listen queue is empty.
+The rule has to outlast the overdue handshakes. Otherwise they end as soon as nobody is passed over, and the router accepts the whole flood again (reasoned, and not run).
+
+| At three times the capacity, in four alternated pairs | Before | After |
+|---|---|---|
+| Accepted for each answer | 2.1 | 1.0 |
+| Answers in the last 8 s of 16, of its second best second without a flood | 86; 91; 77; 78% | 80; 90; 101; 92% |
+| libcrypto's share of its time, flooded over calm, in three other pairs | 92; 92; 90% | 96; 96; 95% |
+
+The router had a sixth of a core, on a machine whose speed varied by a quarter. "Before" also lacks [that release's cheaper handshakes](../tls-handshakes.md#a-second-pass).
+**Wrong guess:** that runs which kept only 61 to 68% showed more waste. In most of them the profiler was running, and took the difference.
+
 An edge still accepts clients without a ticket as fast as they come, because only then can a viewer with one pass them. That was not run at three times.
 
-**Tests.** `Newcomers.WithTicketsGoNewestFirstOnceTheOldestMayBeAboutToLeave`, and the three tests after it. All four failed before.
+**Tests.** `Newcomers.WithTicketsGoNewestFirstOnceTheOldestMayBeAboutToLeave`, and the three tests after it. All four failed before. So did `AreAcceptedNoFasterThanGreetedUntilAFloodHasEnded`.
 
 **Cost.** Under a lasting overload, those who were passed over wait until they give up, or for 10 s.

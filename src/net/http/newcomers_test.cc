@@ -209,11 +209,13 @@ TEST_F(Newcomers, AreAcceptedNoFasterThanGreetedUntilAFloodHasEnded) {
   start_tls();
   std::vector<SecureClient*> crowd(kCrowd);
   for (SecureClient*& client : crowd) client = &greet(nullptr);
-  ASSERT_TRUE(eventually([&] { return std::ranges::any_of(crowd, [](auto* one) { return has_heard(*one); }); }));
+  ASSERT_TRUE(
+      eventually([&] { return std::ranges::any_of(crowd, [](auto* one) { return has_heard(*one); }); }));
   for (int i = 0; i < 2 * kCrowd; ++i) crowd.push_back(&greet(nullptr));
   // Finishing a handshake takes a round of its own.
   const auto count_greeted = [&] {
-    return std::ranges::count_if(crowd, [](SecureClient* client) { return SSL_do_handshake(client->ssl()) == 1; });
+    return std::ranges::count_if(crowd,
+                                 [](SecureClient* client) { return SSL_do_handshake(client->ssl()) == 1; });
   };
   ASSERT_TRUE(eventually([&] { return count_greeted() >= kCrowd / 2; }));
   EXPECT_LE(server->stats().accepted, kCrowd + count_greeted() + 2);
