@@ -5,7 +5,10 @@
 namespace tidewave::origin {
 
 void TornSegments::follow(const timeline::State& state) {
-  for (const auto& [name, channel] : state.channels()) {
+  const timeline::State before = std::exchange(seen_, state);
+  const timeline::State::Channels& earlier = before.channels();
+  for (std::size_t nth = 0; const auto& [name, channel] : state.channels()) {
+    if (const auto at = nth++; at < earlier.size() && earlier.nth(at)->second == channel) continue;
     for (const auto& event : channel->events) {
       if (event->policy.part_target == 0s) continue;
       for (const auto& track : event->tracks) {
@@ -32,8 +35,11 @@ void TornSegments::join(const timeline::SegmentParts& segment) {
     });
   };
   cache::join_parts(whole, segment.parts.size(), get_part, [this, whole](const Result<VerifiedBody>& body) {
-    const auto done = [this, whole](const Result<>&) { joining_.erase(whole); };
-    body ? store_.put(*body, Disk::Lane::kPublish, done) : done({});
+    const auto done = [this, whole](const Result<>& stored) {
+      joining_.erase(whole);
+      if (!stored) seen_ = {};
+    };
+    body ? store_.put(*body, Disk::Lane::kPublish, done) : done(fail(body.error()));
   });
 }
 

@@ -22,6 +22,7 @@ class TornSegments {
   ObjectStore& store_;
   PeerFetcher& fetcher_;
   std::set<Digest> joining_;
+  timeline::State seen_;  // Channels that have not changed since need no look.
 };
 
 }  // namespace tidewave::origin
