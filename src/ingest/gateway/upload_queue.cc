@@ -7,7 +7,7 @@ namespace {
 
 // A window beyond what an origin can do in a commit's time gains nothing, and a burst would fill it.
 constexpr double kStepsPerSecond = 16'000;
-constexpr std::size_t kAlwaysUseful = 64;
+constexpr std::size_t kAlwaysUseful = 192;  // Busy origins make entries up to 20 ms apart.
 // A commit may wait for the entry that is under way, and then for a sync that is. Beyond that it has queued.
 constexpr int kCommitTimes = 3;
 constexpr Duration kLongestQueueing = 50ms;

@@ -63,12 +63,30 @@ void Replica::submit(const std::optional<ingest::IngestRequest>& fact, Submissio
   submissions_.add(fact, std::move(done));
   const auto leader = election_.leader();
   if (!leader) return;
-  if (*leader != peers_.self()) return peers_.tell(*leader);
+  if (*leader != peers_.self()) return hand_over_facts();
   if (std::exchange(advance_posted_, true)) return;
   scheduler_.post([this] {
     advance_posted_ = false;
     advance();
   });
+}
+
+void Replica::hand_over_facts() {
+  if (waits_for_batch()) return;
+  batch_sent_at_ = scheduler_.now();
+  if (const auto leader = election_.leader(); leader && *leader != peers_.self()) peers_.tell(*leader);
+}
+
+// Whether the last batch has only just left. If so, the next follows by itself.
+bool Replica::waits_for_batch() {
+  const Duration wait = load_.batch_interval() - (scheduler_.now() - batch_sent_at_);
+  if (wait > 0s && !next_batch_) {
+    next_batch_ = scheduler_.after(wait, [this] {
+      const Handle ended = std::move(next_batch_);
+      leads() ? advance() : hand_over_facts();
+    });
+  }
+  return wait > 0s;
 }
 
 void Replica::hear_shield(Position position, const Digest& chain) {
@@ -513,6 +531,7 @@ void Replica::propose() {
     paxos_.propose(proposer_.seating_entry(*seats, scheduler_.now(), scheduler_.wall_time()));
     return;
   }
+  if (waits_for_batch()) return;
   const std::vector<Submission> own = submissions_.batch();
   std::vector<Backlog> backlogs;
   for (std::uint8_t origin = 0; origin < kOrigins; ++origin) {
@@ -531,7 +550,9 @@ void Replica::propose() {
     deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
   auto entry =
       proposer_.next_entry(backlogs, delays_.longest(), /*forced=*/wait <= 0s, now, scheduler_.wall_time());
-  if (entry) paxos_.propose(std::move(*entry));
+  if (!entry) return;
+  batch_sent_at_ = now;
+  paxos_.propose(std::move(*entry));
 }
 
 std::vector<timeline::Object> Replica::close_journal() {

@@ -149,6 +149,8 @@ class Replica : private Peers::Listener {
   Duration commit_time(bool usual) const;
   bool lacks_timeline(Position position, const Digest& chain) const;
   bool shields_vouch() const;
+  void hand_over_facts();
+  bool waits_for_batch();
   void propose();
   void store();
 
@@ -183,6 +185,7 @@ class Replica : private Peers::Listener {
   bool announced_leaderless_ = false;
   bool advance_posted_ = false;
   Instant forced_at_;  // When it last made an entry for a deadline.
+  Instant batch_sent_at_ = started_at_;  // Of facts: in an entry, or to the leader.
 
   Position position_at_start_ = 0;
   Position accepted_at_join_ = 0;
@@ -202,6 +205,7 @@ class Replica : private Peers::Listener {
 
   Handle tick_;
   Handle deadline_;
+  Handle next_batch_;
 };
 
 }  // namespace tidewave::origin
