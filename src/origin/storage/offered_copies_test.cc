@@ -73,6 +73,23 @@ TEST_F(OfferedCopies, ACopyThatNeverComesDelaysNothingAndIsMadeUp) {
   EXPECT_LT(answered, 50ms);
 }
 
+TEST_F(OfferedCopies, AnOriginThatIsLateGetsNoBytes) {
+  send(0);
+  send(1);
+  send(2, 3 * Arrivals::kLongestWait);
+  play();
+  EXPECT_EQ(copies_sent(), 0);
+  EXPECT_EQ(synced_copies(), 3);
+}
+
+TEST_F(OfferedCopies, AnOriginThatIsLeftOutGetsTheBytesOnce) {
+  send(0);
+  send(1);
+  trio.world.run_for(900ms);
+  EXPECT_EQ(copies_sent(), 1);
+  EXPECT_EQ(synced_copies(), 3);
+}
+
 TEST_F(OfferedCopies, AFalseHeaderWithAnOriginDownStillGivesTwoCopies) {
   trio.host((trio.leader() + 1) % kOrigins).kill();
   send(trio.leader());

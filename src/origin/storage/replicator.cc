@@ -16,6 +16,8 @@ const metrics::CounterDef kCopyBytesSent{"tidewave_origin_copy_bytes_sent_total"
 
 constexpr Duration kRetry = 200ms;
 constexpr std::size_t kMaxCalls = 256;
+// Each waits for Arrivals::kLongestWait, and all must be over before the peer begins to repair.
+constexpr int kMostOffers = 4;
 // A call that is not full waits this long for each that is under way. So an idle link adds no delay, and one
 // with a round trip of 100 ms has about 20 calls under way, and adds 5 ms.
 constexpr Duration kGatherPerCall = 250us;
@@ -130,13 +132,24 @@ void Replicator::answered(std::size_t peer, const Transfer& transfer, const Resu
   });
   for (std::size_t nth = 0; nth < transfer.uploads.size(); ++nth) {
     const Shared& upload = transfer.uploads[nth];
-    upload->may_hold[peer] = false;
-    if (!outcomes || outcomes->view()[nth] == kCopyStored) {
-      copied(peer, upload, outcomes.map([](const Bytes&) {}));
+    if (outcomes && outcomes->view()[nth] != kCopyStored) {
+      hear_of_lack(peer, upload);
     } else {
-      copy_to(peer, upload);
+      upload->may_hold[peer] = false;
+      copied(peer, upload, outcomes.map([](const Bytes&) {}));
     }
   }
+}
+
+// A peer that lacks only the third copy of what was sent to all is probably just late, and the bytes from both
+// others would treble its load. So it is asked again, and then gets them from the origin after it alone.
+void Replicator::hear_of_lack(std::size_t peer, const Shared& upload) {
+  const bool is_late = upload->is_expected_by(peer) && !upload->done;
+  if (!is_late || ++upload->offers_missed == kMostOffers) {
+    if (is_late && (peer + 1) % kOrigins != self_) return;
+    upload->may_hold[peer] = false;
+  }
+  copy_to(peer, upload);
 }
 
 void Replicator::copied(std::size_t origin, const Shared& upload, const Result<>& result) {

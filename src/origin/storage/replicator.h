@@ -52,6 +52,7 @@ class Replicator {
     Handle timeout;
     Bytes list_of_parts;  // Empty if it has none.
     bool is_sent_to_all = false;
+    int offers_missed = 0;  // Of the third copy.
     MemoryTally::Charge charge;  // In `third_copies_`.
     // The last call to each peer that it was in.
     std::array<std::pair<Queue*, std::uint64_t>, kOrigins> carried_by{};
@@ -77,6 +78,7 @@ class Replicator {
   void pump(std::size_t peer, Queue& queue);
   void send(std::size_t peer, Queue& queue);
   void answered(std::size_t peer, const Transfer& transfer, const Result<http::Response>& reply);
+  void hear_of_lack(std::size_t peer, const Shared& upload);
   void copied(std::size_t origin, const Shared& upload, const Result<>& result);
   void time_out(const Shared& upload);
   void finish(Upload& upload, Result<std::uint8_t> result);
