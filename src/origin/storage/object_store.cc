@@ -89,7 +89,7 @@ void ObjectStore::index_files(const std::shared_ptr<std::vector<Disk::File>>& fi
     if (is_draft || !digest) continue;
     // A corrupt length must not use up the scrub's allowance for hours.
     const std::uint64_t size = std::min<std::uint64_t>(file.size, kLargestObject);
-    if (!index_.try_emplace(*digest, Copy{.size = size, .touched = now, .checked = false}).second) continue;
+    if (!index_.add(*digest, {.size = size, .touched = now, .checked = false})) continue;
     bytes_ += size;
     ++unchecked_;
   }
@@ -99,14 +99,14 @@ void ObjectStore::index_files(const std::shared_ptr<std::vector<Disk::File>>& fi
 }
 
 bool ObjectStore::holds(const Digest& digest) const {
-  const auto copy = index_.find(digest);
-  return copy != index_.end() && copy->second.good;
+  const Copy* copy = index_.find(digest);
+  return copy != nullptr && copy->good;
 }
 
 bool ObjectStore::lacks(const Digest& digest) const {
   if ((is_listing_ && unlisted_read_failed_) || writing(digest)) return false;
-  const auto copy = index_.find(digest);
-  return copy == index_.end() || (!copy->second.good && !copy->second.read_failed);
+  const Copy* copy = index_.find(digest);
+  return copy == nullptr || (!copy->good && !copy->read_failed);
 }
 
 bool ObjectStore::about_to_hold(const Digest& digest) const {
@@ -142,7 +142,7 @@ bool ObjectStore::put_again(const Digest& digest, const Disk::Done& done) {
     return true;
   }
   if (!holds(digest)) return false;
-  Copy& copy = index_.at(digest);
+  Copy& copy = *index_.find(digest);
   copy.touched = scheduler_.now();
   const bool is_fresh = copy.synced && copy.touched - *copy.synced < kTrustFreshCopy;
   if (is_fresh) soon(done, Result<>());
@@ -188,8 +188,8 @@ void ObjectStore::read_unlisted(const Digest& digest, Disk::Lane lane, Found fou
 
 void ObjectStore::discard(const Digest& digest, Instant untouched_since) {
   if (is_listing_) return;  // The listing might bring it back into the index.
-  const auto copy = index_.find(digest);
-  if (copy != index_.end() && copy->second.touched < untouched_since && !writing(digest)) remove_file(digest);
+  const Copy* copy = index_.find(digest);
+  if (copy != nullptr && copy->touched < untouched_since && !writing(digest)) remove_file(digest);
 }
 
 void ObjectStore::read(const Digest& digest, Disk::Lane lane, Found found) {
@@ -198,11 +198,11 @@ void ObjectStore::read(const Digest& digest, Disk::Lane lane, Found found) {
   const auto judge = [=, this, found = std::move(found)](std::string_view cause,
                                                          std::optional<VerifiedBody> body) {
     reads_begun_.erase(begun);
-    const auto copy = index_.find(digest);
-    if (copy != index_.end() && !std::exchange(copy->second.checked, true)) --unchecked_;
+    Copy* copy = index_.find(digest);
+    if (copy != nullptr && !std::exchange(copy->checked, true)) --unchecked_;
     // What was read says nothing about a file that has been replaced meanwhile.
-    const bool is_same_file = copy != index_.end() && copy->second.synced == synced;
-    if (is_same_file && std::exchange(copy->second.good, body.has_value()) && !body) {
+    const bool is_same_file = copy != nullptr && copy->synced == synced;
+    if (is_same_file && std::exchange(copy->good, body.has_value()) && !body) {
       log::error("a stored object is damaged", {{"sha256", digest.hex()}, {"cause", cause}});
       damaged_.Increment();
       on_damage(digest);
@@ -210,7 +210,7 @@ void ObjectStore::read(const Digest& digest, Disk::Lane lane, Found found) {
     found(std::move(body));
   };
   disk_.read(lane, path_of(digest), [=, this](const Result<std::optional<Bytes>>& file) {
-    if (const auto copy = index_.find(digest); copy != index_.end()) copy->second.read_failed = !file;
+    if (Copy* copy = index_.find(digest); copy != nullptr) copy->read_failed = !file;
     if (!file) return judge(file.error().message, std::nullopt);
     if (!file->has_value()) return judge("no such file", std::nullopt);
     verify(file->value_or(Bytes()), digest, std::bind_front(judge, "wrong bytes"));
@@ -271,7 +271,7 @@ void ObjectStore::finish_write(const Digest& digest, const Result<>& result) {
     const Instant touched = write.is_put ? now : index_.at(digest).touched;
     const Instant came = index_.contains(digest) ? index_.at(digest).came : now;
     forget(digest);
-    index_.emplace(digest, Copy{.size = size, .touched = touched, .synced = now, .came = came});
+    index_.add(digest, {.size = size, .touched = touched, .synced = now, .came = came});
     bytes_ += size;
     trouble_.reset();
   } else {
@@ -291,7 +291,7 @@ void ObjectStore::remove_file(const Digest& digest) {
     if (!result) {
       log::warn("an object cannot be removed", {{"cause", result.error().message}});
       // It takes room until a later discard() succeeds.
-      if (index_.try_emplace(digest, Copy{.size = size, .touched = scheduler_.now(), .good = false}).second)
+      if (index_.add(digest, {.size = size, .touched = scheduler_.now(), .good = false}))
         bytes_ += size;
     }
     removals_.erase(digest);
@@ -300,10 +300,11 @@ void ObjectStore::remove_file(const Digest& digest) {
 }
 
 void ObjectStore::forget(const Digest& digest) {
-  const auto copy = index_.extract(digest);
-  if (!copy) return;
-  bytes_ -= copy.mapped().size;
-  if (!copy.mapped().checked) --unchecked_;
+  const Copy* copy = index_.find(digest);
+  if (copy == nullptr) return;
+  bytes_ -= copy->size;
+  if (!copy->checked) --unchecked_;
+  index_.remove(digest);
 }
 
 }  // namespace tidewave::origin

@@ -11,6 +11,7 @@
 #include "base/digest.h"
 #include "base/metrics.h"
 #include "base/ports.h"
+#include "origin/storage/object_index.h"
 
 namespace tidewave::origin {
 
@@ -19,16 +20,7 @@ using Found = std::function<void(std::optional<VerifiedBody>)>;
 
 class ObjectStore {
  public:
-  struct Copy {
-    std::uint64_t size = 0;
-    Instant touched;                // By a put, or else by the start of this process.
-    std::optional<Instant> synced;  // By this process.
-    bool good = true;               // Unless its last read failed, or gave wrong bytes.
-    bool checked = true;            // By this process.
-    bool read_failed = false;       // So it may be good after all.
-    Instant came = Instant::min();  // Unless an earlier process stored it.
-  };
-  using Index = std::map<Digest, Copy>;
+  using Copy = ObjectIndex::Copy;
 
   ObjectStore(Scheduler& scheduler, Disk& disk, metrics::Registry& registry);
 
@@ -53,7 +45,7 @@ class ObjectStore {
   // Does nothing to a copy that was put at or after `untouched_since`, or is being put.
   void discard(const Digest& digest, Instant untouched_since);
 
-  const Index& index() const { return index_; }
+  const ObjectIndex& index() const { return index_; }
   bool holds(const Digest& digest) const;
   // Once get() has given nothing: whether there is surely no good copy. A read that fails proves nothing.
   bool lacks(const Digest& digest) const;
@@ -106,7 +98,7 @@ class ObjectStore {
   bool is_listing_ = false;
   bool unlisted_read_failed_ = false;
   std::optional<Error> listing_error_;
-  Index index_;
+  ObjectIndex index_;
   std::uint64_t bytes_ = 0;
   std::size_t unchecked_ = 0;
   std::map<Digest, Write> writes_;

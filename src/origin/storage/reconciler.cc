@@ -38,10 +38,6 @@ std::uint8_t first_byte(const Digest& digest) {
   return digest.bytes[0];
 }
 
-Digest lowest_with(std::uint8_t first_byte) {
-  return {.bytes = {first_byte}};
-}
-
 }  // namespace
 
 Reconciler::Reconciler(const Context& context)
@@ -162,7 +158,7 @@ void Reconciler::tick() {
 void Reconciler::begin_survey() {
   survey_ = {
       .begun = scheduler_.now(), .deletable_before = deletable_before_, .is_urgent = is_survey_urgent()};
-  survey_.in_use.resize(UINT8_MAX + 1);
+  survey_.in_use.resize(ObjectIndex::kSlices);
   survey_.channels_left = ledger_.channel_names();
 }
 
@@ -230,11 +226,10 @@ void Reconciler::continue_survey(std::size_t budget) {
 }
 
 void Reconciler::delete_unused(std::uint8_t slice, std::span<const Digest> in_use) {
-  const ObjectStore::Index& index = store_.index();
-  for (auto at = index.lower_bound(lowest_with(slice));
-       at != index.end() && first_byte(at->first) == slice;) {
-    const auto [digest, copy] = *at++;
-    if (std::ranges::binary_search(in_use, digest)) continue;
+  std::vector<Digest> unused;
+  std::ranges::set_difference(store_.index().list(slice), in_use, std::back_inserter(unused));
+  for (const Digest& digest : unused) {
+    const ObjectStore::Copy copy = store_.index().at(digest);
     if (unread_pages_ > 0 && copy.came <= survey_.kept_through) continue;
     store_.discard(digest, survey_.deletable_before);
     if (copy.touched >= deletable_before_ && survey_.begun - copy.touched > kGrace) pass_barrier();

@@ -27,7 +27,7 @@ void Scrubber::tick() {
 }
 
 void Scrubber::check_next() {
-  const ObjectStore::Index& index = store_.index();
+  const ObjectIndex& index = store_.index();
   // Only the byte rate limits the first pass, which the origin needs in order to count as repaired, and the
   // pass after a bad file, which is seldom the only one.
   const auto may_read = [this] {
@@ -35,21 +35,27 @@ void Scrubber::check_next() {
     return reads_ == 0 && (files_allowed_ > 0 || suspects_ > 0);
   };
   while (!store_.is_listing() && bytes_allowed_ > 0 && may_read()) {
-    if (!live_.empty()) {
-      const auto copy = index.find(live_.back());
-      live_.pop_back();
-      if (copy != index.end() && !copy->second.checked) check(copy->first, copy->second);
-      continue;
-    }
-    const auto next = index.upper_bound(last_checked_);
-    if (next == index.end()) {
+    const bool is_live = !live_.empty();
+    if (!is_live && !list_next_slice()) {
       // The next pass waits for a tick, or a small store would be read over and over.
-      if (reads_ == 0) last_checked_ = {};
+      if (reads_ == 0) next_slice_ = 0;
       return;
     }
-    last_checked_ = next->first;
-    if (store_.unchecked() == 0 || !next->second.checked) check(next->first, next->second);
+    std::vector<Digest>& left = is_live ? live_ : left_of_slice_;
+    const Digest digest = left.back();
+    left.pop_back();
+    const ObjectStore::Copy* copy = index.find(digest);
+    if (copy != nullptr && (!copy->checked || (!is_live && store_.unchecked() == 0))) check(digest, *copy);
   }
+}
+
+// Unless some of the last are left. False at the end of a pass.
+bool Scrubber::list_next_slice() {
+  while (left_of_slice_.empty() && next_slice_ < ObjectIndex::kSlices) {
+    left_of_slice_ = store_.index().list(static_cast<std::uint8_t>(next_slice_++));
+    std::ranges::reverse(left_of_slice_);
+  }
+  return !left_of_slice_.empty();
 }
 
 void Scrubber::check(const Digest& digest, const ObjectStore::Copy& copy) {

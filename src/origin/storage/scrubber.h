@@ -25,6 +25,7 @@ class Scrubber {
  private:
   void tick();
   void check_next();
+  bool list_next_slice();
   void check(const Digest& digest, const ObjectStore::Copy& copy);
   void sync(const VerifiedBody& body);
   void start_syncs();
@@ -34,7 +35,8 @@ class Scrubber {
   const ByteSize& rate_;
   std::function<bool()> must_yield_;
   std::vector<Digest> live_;
-  Digest last_checked_;
+  std::vector<Digest> left_of_slice_;
+  std::size_t next_slice_ = 0;
   // What may still be read before the next tick. A large object is paid for over several.
   std::int64_t bytes_allowed_ = 0;
   std::size_t files_allowed_ = 0;
