@@ -63,7 +63,9 @@ Result<Location> locate(const std::string& decoded_path) {
   if (std::ranges::any_of(decoded_path, [](unsigned char c) { return c < ' '; })) {
     return fail("a path has a control character");
   }
-  const std::string normal = std::filesystem::path(decoded_path).lexically_normal();
+  const auto has = [&](std::string_view part) { return decoded_path.find(part) != std::string::npos; };
+  const std::string normal =
+      has("//") || has("/.") ? std::filesystem::path(decoded_path).lexically_normal().string() : decoded_path;
   std::string_view rest = normal;
   if (!take_prefix(rest, kPathPrefix)) return fail("a path leads out of {}", kPathPrefix);
   std::string_view folder = take_until(rest, '/');
