@@ -72,7 +72,8 @@ Result<> Draft::add(timeline::Change change) {
   });
 }
 
-void Draft::absorb(const std::string& channel, Draft later) {
+void Draft::absorb(const std::string& channel, Draft later, std::ptrdiff_t growth) {
+  if (std::size_t* weight = find_note(weights, channel)) *weight += growth;
   if (!later.changes.empty()) state = std::move(state).with(channel, later.state);
   std::ranges::move(later.changes, std::back_inserter(changes));
   ingest::absorb(edits, std::move(later.edits));
@@ -80,8 +81,9 @@ void Draft::absorb(const std::string& channel, Draft later) {
 }
 
 std::size_t Draft::weight_of_notes(const std::string& channel) const {
+  if (const std::size_t* known = find_note(weights, channel)) return *known;
   const std::string prefix = channel + '/';
-  std::size_t weight = 0;
+  std::size_t& weight = weights[channel];
   boost::pfr::for_each_field(edits, [&]<class Note>(const Edits<Note>& /*table*/) {
     if constexpr (kIsWeighed<Note>) {
       for (const auto& [key, note] : list_of<Note>(*this, prefix, 0)) weight += key.size() + weigh(*note);
@@ -251,8 +253,8 @@ ChannelDraft::Effect ChannelDraft::stage() {
 
 Result<> ChannelDraft::commit() {
   if (!emitted_) return emitted_;
-  stage();
-  parent_.absorb(name_, std::move(own_));
+  const Effect effect = stage();
+  parent_.absorb(name_, std::move(own_), effect.growth);
   return {};
 }
 

@@ -34,11 +34,12 @@ struct Draft {
   NoteEdits edits;
   std::vector<Notice> notices;
   Budget budget;
+  mutable Table<std::size_t> weights;  // What weight_of_notes() has given, kept up to date.
 
   // Keeps the change only if the timeline takes it.
   Result<> add(timeline::Change change);
   // Takes over a draft that was begun on `state.only(channel)`.
-  void absorb(const std::string& channel, Draft later);
+  void absorb(const std::string& channel, Draft later, std::ptrdiff_t growth);
   template <class Note>
   const Note* find(std::string_view key) const {
     if (const auto* edit = find_note(table_of<Edits<Note>>(edits), key)) return *edit ? &**edit : nullptr;
