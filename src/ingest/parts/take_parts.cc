@@ -34,6 +34,13 @@ sequencer::Parts timed(const UploadedParts& upload, const media::Reading& init) 
   return timed;
 }
 
+bool are_listed(const UploadedParts& upload, const timeline::Track& track) {
+  std::vector<Digest> running_digests;
+  for (const UploadedPart& part : upload.parts) running_digests.push_back(part.running_digest);
+  const timeline::SegmentParts* listed = sequencer::listed_start(track, running_digests);
+  return listed != nullptr && listed->parts.size() >= upload.parts.size();
+}
+
 // Whether it has had the time to get parts since its last discontinuity, and has none.
 bool lacks_parts(const timeline::Track& track) {
   constexpr Number kSegments = 4;
@@ -74,11 +81,14 @@ IngestResult::Kind take_parts(ChannelDraft& channel, const Label& label, OriginI
   const timeline::Event* event = channel.event();
   if (event == nullptr) return IngestResult::Kind::kStandby;
   if (event->policy.part_target == 0s || upload.parts.empty()) return IngestResult::Kind::kLate;
-  sequencer::Context context(channel.sequencer_state(), channel);
+  const auto* stored = channel.find<sequencer::Program>("");
+  if (stored == nullptr) return IngestResult::Kind::kStandby;
+  const sequencer::Program& program = *stored;
   std::vector<std::pair<std::string, const media::Reading*>> candidates;
-  for (const auto& [path, track] : context.program.tracks) {
-    const timeline::Slot& newest = context.slots(track).newest();
-    const Run* run = channel.run(context.period(newest.placement.discontinuity_sequence)->run);
+  for (const auto& [path, track] : program.tracks) {
+    const timeline::Slot& newest = event->tracks.at(track.id)->newest();
+    const std::uint64_t period = newest.placement.discontinuity_sequence - program.periods.front().id;
+    const Run* run = channel.run(program.periods.at(period).run);
     const UploadedPlaylist* feed =
         run != nullptr && run->label == label && !run->is_closed() && run->odd_origin != origin
             ? channel.feed(run->id, path)
@@ -88,6 +98,9 @@ IngestResult::Kind take_parts(ChannelDraft& channel, const Label& label, OriginI
   }
   if (candidates.size() != 1 || candidates.front().second == nullptr) return IngestResult::Kind::kStandby;
   const auto& [path, init] = candidates.front();
+  // Two of three copies bring nothing new, and need no sequencer.
+  if (are_listed(upload, *event->tracks.at(program.tracks.at(path).id))) return IngestResult::Kind::kDone;
+  sequencer::Context context(channel.sequencer_state(), channel);
   sequencer::Parts parts = timed(upload, *init);
   // An origin that has acknowledged the whole segment owes its parts no longer.
   const NameNote& name = channel.name(label, upload.path);

@@ -108,20 +108,27 @@ bool may_precede_parts(const Slot& slot) {
          slot.decoding->init && slot.decoding->keys.empty() && slot.timing.is_known();
 }
 
+const timeline::SegmentParts* listed_start(const timeline::Track& slots, std::span<const Digest> running_digests) {
+  const auto same = std::ranges::find_if(slots.parts, [&](const auto& listed) {
+    // An encoder that restarts on the same input makes the same bytes again.
+    const Number number = std::min(listed->number, slots.next - 1);
+    if (!slots.has(number) ||
+        slots.at(number).placement.discontinuity_sequence != slots.newest().placement.discontinuity_sequence)
+      return false;
+    const std::size_t last = std::min(listed->parts.size(), running_digests.size()) - 1;
+    return listed->parts[last].running_digest == running_digests[last];
+  });
+  return same == slots.parts.end() ? nullptr : same->get();
+}
+
 IngestResult::Kind add_parts(Context& context, const std::string& path, const Parts& start) {
   const TrackEnd end(context, path);
-  const auto is_same = [&](const auto& listed) {
-    // An encoder that restarts on the same input makes the same bytes again.
-    const Number number = std::min(listed->number, end.slots.next - 1);
-    if (!end.slots.has(number) || end.slots.at(number).placement.discontinuity_sequence != end.period.id)
-      return false;
-    const std::size_t last = std::min(listed->parts.size(), start.parts.size()) - 1;
-    return listed->parts[last].running_digest == start.parts[last].running_digest;
-  };
+  std::vector<Digest> running_digests;
+  for (const timeline::Part& part : start.parts) running_digests.push_back(part.running_digest);
   timeline::AddPart change{end.id, end.slots.next};
-  if (const auto same = std::ranges::find_if(end.slots.parts, is_same); same != end.slots.parts.end()) {
-    change.index = static_cast<std::uint32_t>((*same)->parts.size());
-    if (same->get() != end.open && change.index < start.parts.size()) return IngestResult::Kind::kLate;
+  if (const timeline::SegmentParts* same = listed_start(end.slots, running_digests)) {
+    change.index = static_cast<std::uint32_t>(same->parts.size());
+    if (same != end.open && change.index < start.parts.size()) return IngestResult::Kind::kLate;
   } else {
     if (const auto refusal = why_not_open(context, end, start)) return *refusal;
     if (const auto last = end.last_entry(); last && last->date) change.date = *last->date + last->duration;
