@@ -25,9 +25,13 @@ std::optional<std::size_t> Election::leader() const {
 bool Election::leaderless() const {
   const auto steady = [&](std::size_t peer) { return peers_.contact(peer) >= kSteadyContact; };
   const auto lead = leader();
+  // Where all are short of time, whoever leads is the slowest, and the lead would never come to rest.
+  const auto is_quicker = [&](std::size_t peer) {
+    const bool would_be_as_busy = busy_[*lead] && (busy_[peer] || !load_.has_time_to_lead());
+    return !would_be_as_busy && peers_.round_trip(*lead) > peers_.round_trip(peer) + kMuchSlower;
+  };
   const auto would_do_better = [&](std::size_t peer) {
-    return steady(peer) && paxos_.seats().aside != peer &&
-           (!lead || peers_.round_trip(*lead) > peers_.round_trip(peer) + kMuchSlower);
+    return steady(peer) && paxos_.seats().aside != peer && (!lead || is_quicker(peer));
   };
   return paxos_.voting() && !paxos_.owns_ballot() && std::ranges::any_of(peers_.others(), would_do_better);
 }

@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "origin/consensus/loop_load.h"
 #include "origin/consensus/paxos.h"
 #include "origin/consensus/peers.h"
 
@@ -15,19 +16,24 @@ namespace tidewave::origin {
 
 class Election {
  public:
-  Election(const Paxos& paxos, const Peers& peers) : paxos_(paxos), peers_(peers) {}
+  Election(const Paxos& paxos, const Peers& peers, const LoopLoad& load) : paxos_(paxos), peers_(peers), load_(load) {}
 
   // The owner of the promised ballot, if it is this origin, or in contact and not set aside.
   std::optional<std::size_t> leader() const;
   // What to tell the peers as Message::leaderless.
   bool leaderless() const;
-  void hear(std::size_t peer, bool leaderless) { complaints_[peer] = leaderless; }
+  void hear(std::size_t peer, bool leaderless, bool is_busy) {
+    complaints_[peer] = leaderless;
+    busy_[peer] = is_busy;
+  }
   bool should_campaign() const;
 
  private:
   const Paxos& paxos_;
   const Peers& peers_;
+  const LoopLoad& load_;
   std::array<bool, kOrigins> complaints_{};
+  std::array<bool, kOrigins> busy_{};
 };
 
 }  // namespace tidewave::origin

@@ -28,6 +28,8 @@ class LoopLoad {
     if (std::exchange(burst_at_, now) > now - (awake_ - before) - kInARow) busy_until_ = now + kRemembered;
   }
   bool is_busy() const { return measured_at_ < busy_until_; }
+  // To lead takes about half as much again as to follow.
+  bool has_time_to_lead() const { return share_ < 0.6; }
   // An entry or a message costs much the same whatever it holds, and near origins would fill all their spare
   // time with small ones. So these keep this far apart. See journal/origin-loop.md.
   Duration batch_interval() const {

@@ -42,6 +42,7 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       paxos_(context.self, peers_.incarnation(context.self),
              {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})},
              log_.seats()),
+      load_(context.time_awake, scheduler_.now()),
       seat_keeper_(paxos_, peers_, context.set_aside_after),
       submissions_(scheduler_),
       sender_({scheduler_, context.transport, peers_, paxos_, election_, log_, submissions_}),
@@ -55,7 +56,6 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       position_at_start_(log_.position()),
       stored_position_(log_.position()),
       synced_position_(stored_position_),
-      load_(context.time_awake, started_at_),
       scrubbed_at_(started_at_),
       tick_(scheduler_.after(0s, [this] { tick(); })) {}
 
@@ -333,7 +333,7 @@ void Replica::deliver(std::size_t peer, Message message) {
     for (const std::size_t other : peers_.others())
       heard_[other].lacks_what_was_stored = heard_[other].forked = true;
   }
-  election_.hear(peer, message.leaderless);
+  election_.hear(peer, message.leaderless, heard.is_busy);
   if (first_word) peers_.tell(peer);
   const auto ahead = [&](const std::optional<PeerState>& peer_state) {
     return peer_state && peer_state->committed > log_.position();

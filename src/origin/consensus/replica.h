@@ -166,7 +166,8 @@ class Replica : private Peers::Listener {
 
   Peers peers_;
   Paxos paxos_;
-  Election election_{paxos_, peers_};
+  LoopLoad load_;
+  Election election_{paxos_, peers_, load_};
   SeatKeeper seat_keeper_;
   Submissions submissions_;
   ReplicationSender sender_;
@@ -197,7 +198,6 @@ class Replica : private Peers::Listener {
   std::optional<Instant> synced_at_;
   RecentMinimum least_sync_time_;
   SyncTimer sync_timer_{scheduler_};
-  LoopLoad load_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;
   Result<> speaks_level_;  // If not, the entry that does not fit is no sign of a fork.
