@@ -240,7 +240,7 @@ class Gateway::Parts {
                                   .key_frame_end = media::key_frame_end(bytes.view())};
     const bool is_locked = segments_.is_locked(where->channel, size, reading);
     const Uploaded file{where->path, object, is_locked, sample_of(bytes.view()), std::move(reading)};
-    if (!may_have_parts(*where)) return outbox_.send(id, file, size);
+    if (request.watcher == nullptr && !may_have_parts(*where)) return outbox_.send(id, file, size);
     part_outbox_.complete(start_of_parts(*where, request), request.watcher, bytes.view(),
                           [this, id, file, size](std::vector<Digest> parts) {
                             outbox_.send(id, file, size, std::move(parts));
@@ -290,8 +290,10 @@ class Gateway::Parts {
     return reply;
   }
 
+  // Parts wait for no turn, and are most of a channel's work.
   bool may_have_parts(const Location& where) const {
-    return where.label.start && settings.of(where.channel).low_latency && !is_playlist(where.path);
+    return where.label.start && settings.of(where.channel).low_latency && !is_playlist(where.path) &&
+           !outbox_.is_passed_over(where.channel);
   }
 
   PartOutbox::Start start_of_parts(const Location& where, const http::Request& head) const {
@@ -303,12 +305,14 @@ class Gateway::Parts {
     return {fact, credential_of(head).value_or(""), is_sent_to_all(head)};
   }
 
-  // The last quarter of the buffer is for the channels with priority, if there are any.
+  // The last quarter of the buffer is for the channels with priority, if there are any. Those that an overload
+  // leaves waiting would fill all of it, so they get only half.
   bool has_room(const std::string& channel, std::size_t size) const {
     const std::size_t all = settings.max_buffered.bytes;
     // Parts come to more than half only while they wait for whole segments, which must then get in.
     const std::size_t in_parts = std::min(part_outbox_.bytes(), all / 2);
     const auto fits = [&](std::size_t limit) { return outbox_.has_room(channel, size, limit, in_parts); };
+    if (outbox_.is_passed_over(channel)) return outbox_.bytes() + in_parts + size <= all / 2;
     return fits(all / 4 * 3) || (fits(all) && (settings.of(channel).priority || !settings.uses_priority()));
   }
 
@@ -428,7 +432,7 @@ void Gateway::add_problems(NodeStatus& status) const {
   if (is_overloaded()) {
     status.problems.push_back({Problem::Severity::kWarning,
                                "uploads are queuing: an origin is short of processor time, disk or link. "
-                               "Channels without `priority` fall behind"});
+                               "Of the channels without `priority`, those that began last are refused"});
   }
   parts_->left_out_report.add_problems(status, parts_->scheduler.now());
   const Ledger& ledger = parts_->publisher.ledger();

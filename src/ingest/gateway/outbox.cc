@@ -21,7 +21,6 @@ constexpr Duration kRetryPause = 100ms;
 constexpr Duration kReplyPoll = 20ms;
 // After this long a segment is of no use to live viewers.
 constexpr Duration kRetryFor = 30s;
-constexpr Duration kLongestBurst = 1s;
 constexpr int kUsualCommitTimes = 3;  // To store an upload, to wait for the entry under way, and for its own.
 constexpr std::size_t kJobOverhead = 1024;
 // Of one channel's facts. One fact may be heavier.
@@ -54,6 +53,12 @@ bool is_sent_once(const PendingUpload& upload) {
   if (!upload.body) return std::holds_alternative<MasterPlaylist>(upload.fact.what);
   const std::string_view bytes = upload.body->bytes().view();
   return bytes.size() == kKeySize || bytes.substr(0, 8).ends_with("ftyp");
+}
+
+// An event that is on air goes before any that began later.
+UploadQueue::Rank rank_of(std::string_view name, const timeline::State& state) {
+  const timeline::Channel* channel = state.channel(name);
+  return channel == nullptr || channel->newest().ended ? UINT64_MAX : channel->newest().id;
 }
 
 std::optional<Reason> reason_for(IngestResult::Kind kind) {
@@ -210,16 +215,17 @@ void Outbox::attempt(Id id) {
 
 void Outbox::await_turn(Id id, Job& job) {
   const Instant now = scheduler_.now();
+  const std::string& channel = job.upload.where.channel;
   job.is_queued = true;
   job.retry = scheduler_.after(job.received + kRetryFor - now, [this, id] { attempt(id); });
-  queue_of(job.upload).add(job.upload.where.channel, id, now);
+  queue_of(job.upload).add(channel, rank_of(channel, publisher_.ledger().state()), id, now);
   admit_waiting();
 }
 
 void Outbox::admit_waiting() {
   if (std::exchange(is_admitting_, true)) return;
   for (UploadQueue& queue : queues_) {
-    while (const auto id = queue.admit()) {
+    while (const auto id = queue.admit(scheduler_.now())) {
       Job& job = jobs_.at(*id);
       job.is_queued = false;
       job.has_had_turn = true;
@@ -263,7 +269,12 @@ Duration Outbox::overloaded_for() const {
 }
 
 bool Outbox::is_overloaded() const {
-  return overloaded_for() > kLongestBurst;
+  return overloaded_for() > UploadQueue::kLongestBurst;
+}
+
+bool Outbox::is_passed_over(const std::string& channel) const {
+  // While nothing can be committed, all channels wait.
+  return last_failure_.empty() && queues_[0].is_passed_over(channel, scheduler_.now());
 }
 
 void Outbox::submit(Id id) {

@@ -39,6 +39,7 @@ class Outbox {
   Outbox(Scheduler& scheduler, Publisher& publisher, Monitor& monitor, const Settings& settings)
       : scheduler_(scheduler), publisher_(publisher), monitor_(monitor), settings_(settings) {}
 
+  std::size_t bytes() const { return bytes_; }
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit, std::size_t in_parts) const;
   // Lets a master, or any upload while uploads are queuing, share the work and the reply of one that it
@@ -55,6 +56,8 @@ class Outbox {
   const Delays& measure_delays();
   // Whether uploads have been queuing for longer than a burst of them takes.
   bool is_overloaded() const;
+  // Whether the channel is among those that an overload leaves waiting. One with priority never is.
+  bool is_passed_over(const std::string& channel) const;
 
  private:
   struct Job {

@@ -1,6 +1,7 @@
 #include "ingest/gateway/upload_queue.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace tidewave::ingest {
 namespace {
@@ -17,6 +18,9 @@ constexpr Duration kLongestStoring = 1500ms;  // Half of the time after which co
 // A request that comes this soon after a reply was waiting for it.
 constexpr Duration kFollowUp = 250ms;
 constexpr std::size_t kUploadsPerTurn = 64;
+constexpr Duration kRestAfterTurn = 1s;
+// A channel that has had one turn is not yet on time again.
+constexpr Duration kRememberedWait = 5s;
 
 }  // namespace
 
@@ -55,9 +59,11 @@ bool UploadQueue::Channel::is_active(Instant now) const {
   return admitted > 0 || now - finished_at < kFollowUp;
 }
 
-void UploadQueue::add(const std::string& channel, Id id, Instant now) {
+void UploadQueue::add(const std::string& channel, Rank rank, Id id, Instant now) {
   if (!is_overloaded()) calm_at_ = now;
-  Channel& own = channels_[channel];
+  auto& [name, own] = *channels_.try_emplace(channel).first;
+  own.rank = {rank, name};
+  if (own.waiting.empty()) own.waiting_since = now;
   if (own.waiting.empty()) (own.left_of_turn > 0 && own.is_active(now) ? in_turn_ : in_line_).push_back(&own);
   own.waiting.push_back(id);
 }
@@ -70,19 +76,35 @@ void UploadQueue::remove(const std::string& channel, Id id) {
   std::erase(in_line_, &own);
 }
 
-std::optional<UploadQueue::Id> UploadQueue::admit() {
+bool UploadQueue::is_passed_over(const std::string& channel, Instant now) const {
+  const auto own = is_overloaded() ? channels_.find(channel) : channels_.end();
+  return own != channels_.end() && (own->second.has_waited_long(now) || now < own->second.passed_over_until);
+}
+
+std::deque<UploadQueue::Channel*>::iterator UploadQueue::next_in_line(Instant now) {
+  if (overloaded_for(now) <= kLongestBurst) return in_line_.begin();
+  return std::ranges::min_element(in_line_, {}, [now](const Channel* channel) {
+    return std::tuple(std::max(channel->rests_until, now), channel->rank);
+  });
+}
+
+std::optional<UploadQueue::Id> UploadQueue::admit(Instant now) {
   if (admitted_ >= window_.size() || !has_backlog()) return std::nullopt;
   if (in_turn_.empty()) {
-    in_line_.front()->left_of_turn = kUploadsPerTurn;
-    in_turn_.push_back(in_line_.front());
-    in_line_.pop_front();
+    const auto chosen = next_in_line(now);
+    (*chosen)->left_of_turn = kUploadsPerTurn;
+    in_turn_.push_back(*chosen);
+    in_line_.erase(chosen);
   }
   Channel& next = *in_turn_.front();
+  if (next.has_waited_long(now)) next.passed_over_until = now + kRememberedWait;
   const Id id = next.waiting.front();
   next.waiting.pop_front();
   ++next.admitted;
   ++admitted_;
-  if (--next.left_of_turn == 0 || next.waiting.empty()) {
+  next.waiting_since = now;
+  if (--next.left_of_turn == 0) next.rests_until = now + kRestAfterTurn;
+  if (next.left_of_turn == 0 || next.waiting.empty()) {
     in_turn_.pop_front();
     if (!next.waiting.empty()) in_line_.push_back(&next);
   }
@@ -97,7 +119,9 @@ void UploadQueue::leave(const std::string& channel, Instant now) {
   if (now - swept_at_ < kFollowUp) return;
   swept_at_ = now;
   std::erase_if(channels_,
-                [&](const auto& each) { return each.second.waiting.empty() && !each.second.is_active(now); });
+                [&](const auto& each) {
+ const Channel& one = each.second;
+ return one.waiting.empty() && !one.is_active(now) && now >= one.passed_over_until; });
 }
 
 }  // namespace tidewave::ingest

@@ -3,7 +3,10 @@
 //
 // Channels take turns, and what a channel sends during its turn goes first. A packager needs several replies
 // in a row within its timeout, or it begins again. If each of its requests waited behind all others, nobody
-// would ever finish. See journal/origin-overload.md.
+// would ever finish.
+//
+// Once an overload has lasted, the turns go by rank, so that as many channels as fit stay on time and the rest
+// wait. All origins rank channels alike, and so work on the same ones. See journal/origin-overload.md.
 //
 // Does no I/O and reads no clock.
 #pragma once
@@ -13,6 +16,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/time.h"
 
@@ -58,28 +62,42 @@ class UploadQueue {
  public:
   using Id = std::uint64_t;
 
-  void add(const std::string& channel, Id id, Instant now);
+  // The lowest is the most important.
+  using Rank = std::uint64_t;
+  // Uploads that queue for longer than this are no burst, but an overload.
+  static constexpr Duration kLongestBurst = 1s;
+
+  void add(const std::string& channel, Rank rank, Id id, Instant now);
   // For one that is waiting.
   void remove(const std::string& channel, Id id);
   // The upload that may begin now, if any. It has a place in the window until leave().
-  std::optional<Id> admit();
+  std::optional<Id> admit(Instant now);
   void leave(const std::string& channel, Instant now);
 
   UploadWindow& window() { return window_; }
   bool has_backlog() const { return !in_turn_.empty() || !in_line_.empty(); }
+  // Whether the channel waits for a turn for longer than a burst takes, or has lately.
+  bool is_passed_over(const std::string& channel, Instant now) const;
   // For how long uploads have been queuing without a break, here or further on.
   Duration overloaded_for(Instant now) const { return is_overloaded() ? now - calm_at_ : Duration(); }
 
  private:
   struct Channel {
+    std::pair<Rank, std::string_view> rank;  // And its name.
     std::deque<Id> waiting;
+    Instant waiting_since;  // Without an upload's being admitted.
+    Instant passed_over_until = Instant::min();
+    // It has used a whole turn, and until then ranks last. So none can crowd the others out by sending more.
+    Instant rests_until = Instant::min();
     std::size_t admitted = 0;
     std::size_t left_of_turn = 0;
     Instant finished_at;  // Of its last upload.
 
     bool is_active(Instant now) const;
+    bool has_waited_long(Instant now) const { return !waiting.empty() && now - waiting_since > kLongestBurst; }
   };
 
+  std::deque<Channel*>::iterator next_in_line(Instant now);
   bool is_overloaded() const { return has_backlog() || (admitted_ > 0 && window_.is_congested()); }
 
   UploadWindow window_;

@@ -49,12 +49,12 @@ TEST(UploadQueue, AFollowUpGoesFirstUntilItsChannelsTurnIsOver) {
   constexpr UploadQueue::Id kFollowing = 2;
   UploadQueue queue;
   const Instant now;
-  queue.add("first", kFollowing, now);
-  queue.add("other", kOther, now);
+  queue.add("first", 0, kFollowing, now);
+  queue.add("other", 0, kOther, now);
   int in_a_row = 0;
-  for (; queue.admit() == kFollowing && in_a_row < 1000; ++in_a_row) {
+  for (; queue.admit(now) == kFollowing && in_a_row < 1000; ++in_a_row) {
     queue.leave("first", now);
-    queue.add("first", kFollowing, now);
+    queue.add("first", 0, kFollowing, now);
   }
   EXPECT_EQ(in_a_row, 64);
 }
