@@ -18,9 +18,7 @@
 #include "ingest/parts/part_outbox.h"
 #include "ingest/parts/take_parts.h"
 #include "ingest/playlist/read_playlist.h"
-#include "ingest/resolve/key_trial.h"
 #include "ingest/sequencer/made_master.h"
-#include "media/key_frame.h"
 #include "timeline/names.h"
 
 namespace tidewave::ingest {
@@ -29,6 +27,7 @@ namespace {
 using http::Method;
 using Reason = Refusal::Reason;
 
+constexpr std::size_t kReadOffTheLoop = 256 << 10;  // A smaller segment takes less than waking a thread.
 constexpr const char* kBufferIsFull = "too many uploads are waiting to be stored: see max_buffered";
 
 bool is_playlist(std::string_view path) {
@@ -233,18 +232,15 @@ class Gateway::Parts {
                        credential_of(request).value_or(""), settings.of(where->channel),
                        publisher.ledger().state().stored_settings().version_of(where->channel)});
     }
-    media::Reading reading = segments_.read(where->channel, bytes.view());
-    const timeline::Object object{.digest = body->digest(),
-                                  .size = static_cast<std::uint32_t>(size),
-                                  .signature = reading.signature,
-                                  .key_frame_end = media::key_frame_end(bytes.view())};
-    const bool is_locked = segments_.is_locked(where->channel, size, reading);
-    const Uploaded file{where->path, object, is_locked, sample_of(bytes.view()), std::move(reading)};
-    if (request.watcher == nullptr && !may_have_parts(*where)) return outbox_.send(id, file, size);
-    part_outbox_.complete(start_of_parts(*where, request), request.watcher, bytes.view(),
-                          [this, id, file, size](std::vector<Digest> parts) {
-                            outbox_.send(id, file, size, std::move(parts));
-                          });
+    const auto send = [this, id, path = where->path, reader = keys_.reader_for(where->channel, bytes.view()),
+                       body = *body](std::vector<Digest> parts) {
+      const auto read = [=, this, parts = std::move(parts)] {
+        return [=, this, file = reader.describe(path, body), size = body.bytes().size()] { outbox_.send(id, file, size, parts); };
+      };
+      body.bytes().size() < kReadOffTheLoop ? read()() : scheduler.offload(Scheduler::Lane::kShort, read);
+    };
+    if (request.watcher == nullptr && !may_have_parts(*where)) return send({});
+    part_outbox_.complete(start_of_parts(*where, request), request.watcher, bytes.view(), send);
   }
 
   // An upload that comes with its digest is checked against that before any of it is published.
@@ -376,7 +372,7 @@ class Gateway::Parts {
   PartOutbox part_outbox_;
   ReadQueue reads_;
   Echoes echoes_;
-  SegmentReader segments_;
+  UploadedKeys keys_;
   Stamp stamp_;
 };
 

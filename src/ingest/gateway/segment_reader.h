@@ -3,26 +3,32 @@
 // No playlist has said yet which key is the upload's, so the channel's newest ones are tried.
 #pragma once
 
-#include <deque>
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "media/reading.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 
-class SegmentReader {
+// Immutable, so it may be used on any thread.
+struct SegmentReader {
+  Uploaded describe(const std::string& path, const VerifiedBody& upload) const;
+
+  std::shared_ptr<const std::vector<std::string>> keys;  // Newest first. Null: none.
+};
+
+class UploadedKeys {
  public:
   // Call it with every upload, as any of 16 bytes may be a key.
-  media::Reading read(const std::string& channel, std::string_view upload);
-  // Whether the upload may be encrypted, and none of the channel's keys opened it.
-  bool is_locked(const std::string& channel, std::size_t size, const media::Reading& reading) const;
+  SegmentReader reader_for(const std::string& channel, std::string_view upload);
 
  private:
-  void keep_key(const std::string& channel, std::string_view key);
+  void keep(const std::string& channel, std::string_view key);
 
-  std::map<std::string, std::deque<std::string>> keys_;  // By channel, newest first.
+  std::map<std::string, SegmentReader> readers_;  // By channel.
 };
 
 }  // namespace tidewave::ingest
