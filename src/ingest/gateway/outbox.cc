@@ -294,7 +294,7 @@ void Outbox::submit(Id id) {
                         queue_of(decided.upload)
                             .window()
                             .measure({*since, submitted, scheduler_.now(), publisher_.usual_commit_time(),
-                                      publisher_.time_running()});
+                                      publisher_.time_running(), publisher_.batch_interval()});
                         last_failure_.clear();
                       }
                       note_wait(decided, scheduler_.now());

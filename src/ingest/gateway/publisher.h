@@ -42,6 +42,8 @@ class Publisher {
   // The same by their usual times, which uneven disks or a stuttering origin make far longer. A busy origin
   // counts by its least round trips, as fewer uploads would shorten the others.
   virtual Duration usual_commit_time() const { return least_commit_time(); }
+  // How far apart a busy origin keeps its batches of submissions.
+  virtual Duration batch_interval() const { return {}; }
   // The processor time that this origin's loop has used so far.
   virtual Duration time_running() const { return {}; }
   // What the upload clock showed at a past instant. None until this origin has been in touch since then.

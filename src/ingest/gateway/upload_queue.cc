@@ -8,7 +8,7 @@ namespace {
 
 // A window beyond what an origin can do in a commit's time gains nothing, and a burst would fill it.
 constexpr double kStepsPerSecond = 16'000;
-constexpr std::size_t kAlwaysUseful = 192;  // Busy origins make entries up to 20 ms apart.
+constexpr std::size_t kAlwaysUseful = 64;
 // A commit may wait for the entry that is under way, and then for a sync that is. Beyond that it has queued.
 constexpr int kCommitTimes = 3;
 constexpr Duration kLongestQueueing = 50ms;
@@ -42,7 +42,7 @@ void UploadWindow::measure(const Sample& upload) {
   const Duration idle = std::min(length - work, kCommitTimes * upload.usual_commit_time);
   const bool holds_much_work = work > upload.usual_commit_time + kLittleWork && work > kBusyOverIdle * idle;
   const bool narrows = stores_slowly || (is_congested_ && holds_much_work);
-  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.usual_commit_time));
+  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.usual_commit_time + upload.batch_interval));
   size_ = std::clamp(narrows ? size_ / 2 : size_ + size_ / 4, kSmallest,
                      std::clamp(useful, kAlwaysUseful, kLargest));
   round_ = {.began = upload.committed, .time_running = upload.time_running};

@@ -33,8 +33,9 @@ class UploadWindow {
     Instant admitted;
     Instant submitted;
     Instant committed;
-    Duration usual_commit_time{};  // These two as in Publisher.
+    Duration usual_commit_time{};  // These three as in Publisher.
     Duration time_running{};
+    Duration batch_interval{};
   };
 
   std::size_t size() const { return size_; }

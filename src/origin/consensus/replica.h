@@ -80,6 +80,7 @@ class Replica : private Peers::Listener {
   // As in ingest::Publisher.
   Duration least_commit_time() const { return commit_time(/*usual=*/false); }
   Duration usual_commit_time() const;
+  Duration batch_interval() const { return load_.batch_interval(); }
   const Peers& peers() const { return peers_; }
   const UploadClock& upload_clock() const { return upload_clock_; }
   void add_status(NodeStatus& status) const;
