@@ -40,6 +40,14 @@ class GatewayTest : public testing::Test, public Rig {
   Encoder v{this};
 };
 
+TEST_F(GatewayTest, APlaylistWaitsForALargeSegmentThatIsBeingReadOffTheLoop) {
+  const std::string large(1 << 20, 'v');
+  const auto segment = start_put("0.ts", large);
+  EXPECT_EQ(put("index.m3u8", PackagerPlaylist{.next = 1}.text()), 200);
+  EXPECT_EQ(await(segment).status, 200);
+  EXPECT_EQ(event().tracks[0]->newest().object.digest, Digest::of(large));
+}
+
 TEST_F(GatewayTest, RefusesANewNameThatDiffersFromAKnownOneOnlyInCase) {
   settings.channels["final"];
   reconfigure();

@@ -99,5 +99,50 @@ TEST_F(FullQueue, ChannelsWithoutPriorityAreRefusedFirst) {
   EXPECT_EQ(await(start("match@main.1/0.ts", body)).status, 200);
 }
 
+// Its window is full, and "new" has waited longer than "old".
+class FullQueue : public testing::Test {
+ protected:
+  static constexpr UploadQueue::Id kOld = 1;
+  static constexpr UploadQueue::Id kNew = 2;
+
+  FullQueue() {
+    for (std::size_t nth = 0; nth < queue.window().size(); ++nth) {
+      queue.add("filler", 0, 0, now);
+      queue.admit(now);
+    }
+    queue.add("new", 9, kNew, now);
+    queue.add("old", 5, kOld, now);
+  }
+  std::optional<UploadQueue::Id> next() {
+    queue.leave("filler", now);
+    return queue.admit(now);
+  }
+
+  UploadQueue queue;
+  Instant now;
+};
+
+TEST_F(FullQueue, ServesABurstInOrder) {
+  now += UploadQueue::kLongestBurst;
+  EXPECT_FALSE(queue.is_passed_over("new", now));
+  EXPECT_EQ(next(), kNew);
+}
+
+TEST_F(FullQueue, ServesAnOverloadByRank) {
+  now += 2s;
+  EXPECT_EQ(next(), kOld);
+  EXPECT_TRUE(queue.is_passed_over("new", now));
+  now += 6s;
+  EXPECT_FALSE(queue.is_passed_over("old", now));
+}
+
+TEST_F(FullQueue, GivesAChannelThatSendsMoreOneTurnAtItsRank) {
+  for (int more = 0; more < 1000; ++more) queue.add("old", 5, kOld, now);
+  now += 2s;
+  int in_a_row = 0;
+  while (next() == kOld) ++in_a_row;
+  EXPECT_EQ(in_a_row, 64);
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -23,6 +23,17 @@ class KeepingUp : public testing::Test, public Trio {
     }
   }
 
+  double campaigns() {
+    double all = 0;
+    for (std::size_t at = 0; at < kOrigins; ++at) all += metric(at, "tidewave_origin_campaigns_total");
+    return all;
+  }
+
+  void keep_busy(std::size_t at, Duration of_each_5ms, Duration span) {
+    for (Duration time = world.between(0ms, 5ms); time < span; time += 5ms)
+      world.schedule(time, [=, this] { host(at).compute(of_each_5ms); });
+  }
+
   void encode_others(int channels, int segments) {
     for (int channel = 0; channel < channels; ++channel) encode(fmt::format("c{}@main.1", channel), segments);
   }
@@ -55,6 +66,8 @@ class KeepingUp : public testing::Test, public Trio {
     return longest;
   }
 
+  Duration work_of_upload{};
+
  private:
   struct Sender {
     std::size_t origin = 0;
@@ -78,6 +91,7 @@ class KeepingUp : public testing::Test, public Trio {
   void send_next(Sender& sender) {
     sender.call = client.send({host(sender.origin).name(), kIngestPort}, sender.waiting.front(),
                               [this, &sender](const Result<http::Response>&) {
+                                if (work_of_upload > 0s) host(sender.origin).compute(work_of_upload);
                                 sender.waiting.pop_front();
                                 if (!sender.waiting.empty()) send_next(sender);
                               });
@@ -103,10 +117,7 @@ TEST_F(KeepingUp, UnderASlowLeader) {
 TEST_F(KeepingUp, OnUnevenDisksThoughTheLoopsAreNearlyFull) {
   for (std::size_t at = 0; at < kOrigins; ++at) host(at).disk().sync_spread = 100ms;
   ASSERT_TRUE(form());
-  for (std::size_t at = 0; at < kOrigins; ++at) {
-    for (Duration time = world.between(0ms, 5ms); time < 21s; time += 5ms)
-      world.schedule(time, [this, at] { host(at).compute(4500us); });
-  }
+  for (std::size_t at = 0; at < kOrigins; ++at) keep_busy(at, 4500us, 21s);
   expect_to_keep_up(40);
 }
 
@@ -118,6 +129,51 @@ TEST_F(KeepingUp, OnUnevenDisksThoughTheLoopsWaitLongForCores) {
                               host(2).stutter(50ms, 59ms)};
   expect_to_keep_up(60);
   for (const auto& recover : recoveries) recover();
+}
+
+TEST_F(KeepingUp, WithFewEntriesWhileTheLoopsAreBusy) {
+  ASSERT_TRUE(form());
+  for (std::size_t at = 0; at < kOrigins; ++at) keep_busy(at, 3500us, 21s);
+  const double before = figure(0, "position");
+  expect_to_keep_up(100);
+  EXPECT_LT(figure(0, "position") - before, 21s / 17ms);
+}
+
+TEST_F(KeepingUp, TheLeadStaysThoughWhoeverHasItAnswersSlowly) {
+  ASSERT_TRUE(form());
+  for (std::size_t at = 0; at < kOrigins; ++at) keep_busy(at, 3500us, 21s);
+  world.run_for(2s);
+  const double before = campaigns();
+  for (Duration time{}; time < 19s; time += 10ms) {
+    world.schedule(time, [this] {
+      const std::size_t leading = leader();
+      for (std::size_t from = 0; from < kOrigins; ++from) {
+        for (std::size_t to = 0; to < kOrigins; ++to)
+          world.link(host(from), host(to)).delay = from == leading || to == leading ? 70ms : 1ms;
+      }
+      if (leading < kOrigins) host(leading).compute(2500us);
+    });
+  }
+  world.run_for(19s);
+  EXPECT_EQ(campaigns(), before);
+}
+
+// The origins have time for 166 channels.
+TEST_F(KeepingUp, TheOldestEventsDoPastTheOriginsLimit) {
+  constexpr int kOld = 100;
+  work_of_upload = 2ms;
+  ASSERT_TRUE(form());
+  const double before = campaigns();
+  encode_others(kOld, 20);
+  world.run_for(4s);
+  for (int channel = 0; channel < 150; ++channel) encode(fmt::format("added{}@main.1", channel), 18);
+  world.run_for(8s);
+  for (int made = 7; made <= 20; ++made) {
+    world.run_for(2s);
+    for (int channel = 0; channel < kOld; ++channel)
+      ASSERT_GE(listed(fmt::format("c{}", channel)), made) << channel;
+  }
+  EXPECT_EQ(campaigns(), before);
 }
 
 TEST_F(KeepingUp, AChannelWithPriorityDoesOnDisksThatAreShort) {
