@@ -188,7 +188,9 @@ Result<> Links::serve_peers(http::Handler& handler) {
   options.limits.body_size = is_origin ? Call().max_reply_size : std::size_t{4} << 20;
   // Votes must not wait behind copies of segments, or a busy leader is taken for a lost one.
   if (is_origin)
-    options.is_urgent = [](std::string_view path) { return path == origin::kMessagePath || path == origin::kLogBatchPath; };
+    options.is_urgent = [](std::string_view path) {
+      return path == origin::kMessagePath || path == origin::kLogBatchPath;
+    };
   peer_handler_ = &handler;
   return serve(is_shield ? "port" : "peer_port", *this, std::move(options));
 }

@@ -235,7 +235,9 @@ class Gateway::Parts {
     const auto send = [this, id, path = where->path, reader = keys_.reader_for(where->channel, bytes.view()),
                        body = *body](std::vector<Digest> parts) {
       const auto read = [=, this, parts = std::move(parts)] {
-        return [=, this, file = reader.describe(path, body), size = body.bytes().size()] { outbox_.send(id, file, size, parts); };
+        return [=, this, file = reader.describe(path, body), size = body.bytes().size()] {
+          outbox_.send(id, file, size, parts);
+        };
       };
       body.bytes().size() < kReadOffTheLoop ? read()() : scheduler.offload(Scheduler::Lane::kShort, read);
     };
@@ -301,8 +303,8 @@ class Gateway::Parts {
     return {fact, credential_of(head).value_or(""), is_sent_to_all(head)};
   }
 
-  // The last quarter of the buffer is for the channels with priority, if there are any. Those that an overload
-  // leaves waiting would fill all of it, so they get only half.
+  // The last quarter of the buffer is for the channels with priority, if there are any. Those that an
+  // overload leaves waiting would fill all of it, so they get only half.
   bool has_room(const std::string& channel, std::size_t size) const {
     const std::size_t all = settings.max_buffered.bytes;
     // Parts come to more than half only while they wait for whole segments, which must then get in.

@@ -8,7 +8,8 @@ namespace tidewave::ingest {
 namespace {
 
 // `reading` is that of the upload as it is.
-media::Reading read_with_keys(std::string_view upload, media::Reading reading, const std::vector<std::string>& keys) {
+media::Reading read_with_keys(std::string_view upload, media::Reading reading,
+                              const std::vector<std::string>& keys) {
   for (const std::string& key : keys) {
     if (!media::is_headless_media(decrypted(upload.substr(0, media::kHeadlessProbe), key))) continue;
     media::Reading opened = media::read_headless(decrypted(upload, key));

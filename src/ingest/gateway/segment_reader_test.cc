@@ -12,7 +12,9 @@ TEST(SegmentReader, ReadsEachContainerUnderAKeyThatItsChannelWasSent) {
   constexpr std::string_view kKey = "0123456789abcdef";
   UploadedKeys keys;
   const auto read = [&](const std::string& channel, std::string_view upload) {
-    return keys.reader_for(channel, upload).describe("0.ts", VerifiedBody::at_ingest(Bytes(std::string(upload)))).reading;
+    return keys.reader_for(channel, upload)
+        .describe("0.ts", VerifiedBody::at_ingest(Bytes(std::string(upload))))
+        .reading;
   };
   read("match", kKey);
   read("match", "the next one.key");

@@ -42,7 +42,8 @@ void UploadWindow::measure(const Sample& upload) {
   const Duration idle = std::min(length - work, kCommitTimes * upload.usual_commit_time);
   const bool holds_much_work = work > upload.usual_commit_time + kLittleWork && work > kBusyOverIdle * idle;
   const bool narrows = stores_slowly || (is_congested_ && holds_much_work);
-  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.usual_commit_time + upload.batch_interval));
+  const auto useful = static_cast<std::size_t>(kStepsPerSecond *
+                                               to_seconds(upload.usual_commit_time + upload.batch_interval));
   size_ = std::clamp(narrows ? size_ / 2 : size_ + size_ / 4, kSmallest,
                      std::clamp(useful, kAlwaysUseful, kLargest));
   round_ = {.began = upload.committed, .time_running = upload.time_running};
@@ -118,10 +119,10 @@ void UploadQueue::leave(const std::string& channel, Instant now) {
   own.finished_at = now;
   if (now - swept_at_ < kFollowUp) return;
   swept_at_ = now;
-  std::erase_if(channels_,
-                [&](const auto& each) {
- const Channel& one = each.second;
- return one.waiting.empty() && !one.is_active(now) && now >= one.passed_over_until; });
+  std::erase_if(channels_, [&](const auto& each) {
+    const Channel& one = each.second;
+    return one.waiting.empty() && !one.is_active(now) && now >= one.passed_over_until;
+  });
 }
 
 }  // namespace tidewave::ingest

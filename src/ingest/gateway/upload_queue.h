@@ -5,8 +5,8 @@
 // in a row within its timeout, or it begins again. If each of its requests waited behind all others, nobody
 // would ever finish.
 //
-// Once an overload has lasted, the turns go by rank, so that as many channels as fit stay on time and the rest
-// wait. All origins rank channels alike, and so work on the same ones. See journal/origin-overload.md.
+// Once an overload has lasted, the turns go by rank, so that as many channels as fit stay on time and the
+// rest wait. All origins rank channels alike, and so work on the same ones. See journal/origin-overload.md.
 //
 // Does no I/O and reads no clock.
 #pragma once
@@ -95,7 +95,9 @@ class UploadQueue {
     Instant finished_at;  // Of its last upload.
 
     bool is_active(Instant now) const;
-    bool has_waited_long(Instant now) const { return !waiting.empty() && now - waiting_since > kLongestBurst; }
+    bool has_waited_long(Instant now) const {
+      return !waiting.empty() && now - waiting_since > kLongestBurst;
+    }
   };
 
   std::deque<Channel*>::iterator next_in_line(Instant now);

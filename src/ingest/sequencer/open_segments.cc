@@ -108,7 +108,8 @@ bool may_precede_parts(const Slot& slot) {
          slot.decoding->init && slot.decoding->keys.empty() && slot.timing.is_known();
 }
 
-const timeline::SegmentParts* listed_start(const timeline::Track& slots, std::span<const Digest> running_digests) {
+const timeline::SegmentParts* listed_start(const timeline::Track& slots,
+                                           std::span<const Digest> running_digests) {
   const auto same = std::ranges::find_if(slots.parts, [&](const auto& listed) {
     // An encoder that restarts on the same input makes the same bytes again.
     const Number number = std::min(listed->number, slots.next - 1);

@@ -20,7 +20,8 @@ struct Parts {
 bool may_precede_parts(const Slot& slot);
 
 // The track's parts of the segment that begins with parts of these running digests. Null if it has none.
-const timeline::SegmentParts* listed_start(const timeline::Track& slots, std::span<const Digest> running_digests);
+const timeline::SegmentParts* listed_start(const timeline::Track& slots,
+                                           std::span<const Digest> running_digests);
 // Lists those that are new. The verdict is as for take_parts().
 IngestResult::Kind add_parts(Context& context, const std::string& path, const Parts& start);
 

@@ -16,7 +16,8 @@ namespace tidewave::origin {
 
 class Election {
  public:
-  Election(const Paxos& paxos, const Peers& peers, const LoopLoad& load) : paxos_(paxos), peers_(peers), load_(load) {}
+  Election(const Paxos& paxos, const Peers& peers, const LoopLoad& load)
+      : paxos_(paxos), peers_(peers), load_(load) {}
 
   // The owner of the promised ballot, if it is this origin, or in contact and not set aside.
   std::optional<std::size_t> leader() const;

@@ -186,7 +186,7 @@ class Replica : private Peers::Listener {
   Vote announced_;  // As leader.
   bool announced_leaderless_ = false;
   bool advance_posted_ = false;
-  Instant forced_at_;  // When it last made an entry for a deadline.
+  Instant forced_at_;                    // When it last made an entry for a deadline.
   Instant batch_sent_at_ = started_at_;  // Of facts: in an entry, or to the leader.
 
   Position position_at_start_ = 0;

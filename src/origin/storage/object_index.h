@@ -1,7 +1,7 @@
 // What an origin knows of each object on its disk.
 //
-// A hash table for each first byte of the checksum. One table for all would hold up the loop when it grew, and
-// a tree misses the processor's cache at each of its last ten levels.
+// A hash table for each first byte of the checksum. One table for all would hold up the loop when it grew,
+// and a tree misses the processor's cache at each of its last ten levels.
 #pragma once
 
 #include <algorithm>

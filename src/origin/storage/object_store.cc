@@ -291,8 +291,7 @@ void ObjectStore::remove_file(const Digest& digest) {
     if (!result) {
       log::warn("an object cannot be removed", {{"cause", result.error().message}});
       // It takes room until a later discard() succeeds.
-      if (index_.add(digest, {.size = size, .touched = scheduler_.now(), .good = false}))
-        bytes_ += size;
+      if (index_.add(digest, {.size = size, .touched = scheduler_.now(), .good = false})) bytes_ += size;
     }
     removals_.erase(digest);
     if (writing(digest)) begin_write(digest);

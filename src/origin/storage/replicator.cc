@@ -141,8 +141,8 @@ void Replicator::answered(std::size_t peer, const Transfer& transfer, const Resu
   }
 }
 
-// A peer that lacks only the third copy of what was sent to all is probably just late, and the bytes from both
-// others would treble its load. So it is asked again, and then gets them from the origin after it alone.
+// A peer that lacks only the third copy of what was sent to all is probably just late, and the bytes from
+// both others would treble its load. So it is asked again, and then gets them from the origin after it alone.
 void Replicator::hear_of_lack(std::size_t peer, const Shared& upload) {
   const bool is_late = upload->is_expected_by(peer) && !upload->done;
   if (!is_late || ++upload->offers_missed == kMostOffers) {
