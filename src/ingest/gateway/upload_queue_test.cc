@@ -100,12 +100,12 @@ TEST_F(FullQueue, ChannelsWithoutPriorityAreRefusedFirst) {
 }
 
 // Its window is full, and "new" has waited longer than "old".
-class FullQueue : public testing::Test {
+class FullWindow : public testing::Test {
  protected:
   static constexpr UploadQueue::Id kOld = 1;
   static constexpr UploadQueue::Id kNew = 2;
 
-  FullQueue() {
+  FullWindow() {
     for (std::size_t nth = 0; nth < queue.window().size(); ++nth) {
       queue.add("filler", 0, 0, now);
       queue.admit(now);
@@ -122,13 +122,13 @@ class FullQueue : public testing::Test {
   Instant now;
 };
 
-TEST_F(FullQueue, ServesABurstInOrder) {
+TEST_F(FullWindow, ServesABurstInOrder) {
   now += UploadQueue::kLongestBurst;
   EXPECT_FALSE(queue.is_passed_over("new", now));
   EXPECT_EQ(next(), kNew);
 }
 
-TEST_F(FullQueue, ServesAnOverloadByRank) {
+TEST_F(FullWindow, ServesAnOverloadByRank) {
   now += 2s;
   EXPECT_EQ(next(), kOld);
   EXPECT_TRUE(queue.is_passed_over("new", now));
@@ -136,7 +136,7 @@ TEST_F(FullQueue, ServesAnOverloadByRank) {
   EXPECT_FALSE(queue.is_passed_over("old", now));
 }
 
-TEST_F(FullQueue, GivesAChannelThatSendsMoreOneTurnAtItsRank) {
+TEST_F(FullWindow, GivesAChannelThatSendsMoreOneTurnAtItsRank) {
   for (int more = 0; more < 1000; ++more) queue.add("old", 5, kOld, now);
   now += 2s;
   int in_a_row = 0;
