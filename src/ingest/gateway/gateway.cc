@@ -457,6 +457,10 @@ const Delays& Gateway::measure_delays() {
   return parts_->outbox().measure_delays();
 }
 
+bool Gateway::has_backlog() const {
+  return parts_->outbox().has_backlog();
+}
+
 bool Gateway::is_overloaded() const {
   return parts_->outbox().is_overloaded();
 }

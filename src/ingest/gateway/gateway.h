@@ -39,6 +39,8 @@ class Gateway : public http::Handler {
   // As in Outbox.
   const Delays& measure_delays();
   bool is_overloaded() const;
+  // Whether any waits for its turn just now.
+  bool has_backlog() const;
   // Logs and counts.
   void report(std::span<const Notice> notices);
   void reconfigure(Settings settings);

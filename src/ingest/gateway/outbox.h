@@ -5,6 +5,7 @@
 // that arrived here before it, and for its channel's turn (upload_queue.h). Belongs to one event loop.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -54,6 +55,7 @@ class Outbox {
 
   // Call every heartbeat.
   const Delays& measure_delays();
+  bool has_backlog() const { return std::ranges::any_of(queues_, &UploadQueue::has_backlog); }
   // Whether uploads have been queuing for longer than a burst of them takes.
   bool is_overloaded() const;
   // Whether the channel is among those that an overload leaves waiting. One with priority never is.

@@ -77,8 +77,10 @@ void Replica::hand_over_facts() {
   if (const auto leader = election_.leader(); leader && *leader != peers_.self()) peers_.tell(*leader);
 }
 
-// Whether the last batch has only just left. If so, the next follows by itself.
+// Whether the last batch has only just left. If so, the next follows by itself. With a backlog no more can
+// gather.
 bool Replica::waits_for_batch() {
+  if (observer_.has_backlog()) return false;
   const Duration wait = load_.batch_interval() - (scheduler_.now() - batch_sent_at_);
   if (wait > 0s && !next_batch_) {
     next_batch_ = scheduler_.after(wait, [this] {

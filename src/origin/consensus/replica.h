@@ -32,6 +32,8 @@ class Replica : private Peers::Listener {
     virtual void jumped() = 0;
     virtual void joined() = 0;
     virtual ingest::Delays measure_delays() = 0;
+    // Whether uploads wait for those before them to be committed.
+    virtual bool has_backlog() const = 0;
     virtual ingest::Windows wanted_windows(std::string_view channel) const = 0;
     virtual bool has_retired_key(const ingest::IngestRequest& fact) const = 0;
     // As in Peers::Listener.

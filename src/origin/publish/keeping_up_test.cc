@@ -90,8 +90,8 @@ class KeepingUp : public testing::Test, public Trio {
 
   void send_next(Sender& sender) {
     sender.call = client.send({host(sender.origin).name(), kIngestPort}, sender.waiting.front(),
-                              [this, &sender](const Result<http::Response>&) {
-                                if (work_of_upload > 0s) host(sender.origin).compute(work_of_upload);
+                              [this, &sender](const Result<http::Response>& reply) {
+                                if (work_of_upload > 0s && reply && reply->status != 503) host(sender.origin).compute(work_of_upload);
                                 sender.waiting.pop_front();
                                 if (!sender.waiting.empty()) send_next(sender);
                               });
@@ -136,7 +136,7 @@ TEST_F(KeepingUp, WithFewEntriesWhileTheLoopsAreBusy) {
   for (std::size_t at = 0; at < kOrigins; ++at) keep_busy(at, 3500us, 21s);
   const double before = figure(0, "position");
   expect_to_keep_up(100);
-  EXPECT_LT(figure(0, "position") - before, 21s / 17ms);
+  EXPECT_LT(figure(0, "position") - before, 21s / 20ms);
 }
 
 TEST_F(KeepingUp, TheLeadStaysThoughWhoeverHasItAnswersSlowly) {
