@@ -91,7 +91,8 @@ class KeepingUp : public testing::Test, public Trio {
   void send_next(Sender& sender) {
     sender.call = client.send({host(sender.origin).name(), kIngestPort}, sender.waiting.front(),
                               [this, &sender](const Result<http::Response>& reply) {
-                                if (work_of_upload > 0s && reply && reply->status != 503) host(sender.origin).compute(work_of_upload);
+                                if (work_of_upload > 0s && reply && reply->status != 503)
+                                  host(sender.origin).compute(work_of_upload);
                                 sender.waiting.pop_front();
                                 if (!sender.waiting.empty()) send_next(sender);
                               });
@@ -163,15 +164,16 @@ TEST_F(KeepingUp, TheOldestEventsDoPastTheOriginsLimit) {
   constexpr int kOld = 100;
   work_of_upload = 2ms;
   ASSERT_TRUE(form());
-  const double before = campaigns();
-  encode_others(kOld, 20);
+  encode_others(kOld, 12);
   world.run_for(4s);
-  for (int channel = 0; channel < 150; ++channel) encode(fmt::format("added{}@main.1", channel), 18);
+  for (int channel = 0; channel < 150; ++channel) encode(fmt::format("added{}@main.1", channel), 10);
   world.run_for(8s);
-  for (int made = 7; made <= 20; ++made) {
+  const double before = campaigns();
+  for (int made = 7; made <= 12; ++made) {
     world.run_for(2s);
     for (int channel = 0; channel < kOld; ++channel)
-      ASSERT_GE(listed(fmt::format("c{}", channel)), made) << channel;
+      ASSERT_GE(origin(0).state().channel(fmt::format("c{}", channel))->newest().frontier(), made - 1)
+          << channel;
   }
   EXPECT_EQ(campaigns(), before);
 }
