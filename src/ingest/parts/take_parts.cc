@@ -36,7 +36,7 @@ sequencer::Parts timed(const UploadedParts& upload, const media::Reading& init) 
 
 bool are_listed(const UploadedParts& upload, const timeline::Track& track) {
   std::vector<Digest> running_digests;
-  for (const UploadedPart& part : upload.parts) running_digests.push_back(part.running_digest);
+  std::ranges::transform(upload.parts, std::back_inserter(running_digests), &UploadedPart::running_digest);
   const timeline::SegmentParts* listed = sequencer::listed_start(track, running_digests);
   return listed != nullptr && listed->parts.size() >= upload.parts.size();
 }

@@ -125,7 +125,7 @@ const timeline::SegmentParts* listed_start(const timeline::Track& slots,
 IngestResult::Kind add_parts(Context& context, const std::string& path, const Parts& start) {
   const TrackEnd end(context, path);
   std::vector<Digest> running_digests;
-  for (const timeline::Part& part : start.parts) running_digests.push_back(part.running_digest);
+  std::ranges::transform(start.parts, std::back_inserter(running_digests), &timeline::Part::running_digest);
   timeline::AddPart change{end.id, end.slots.next};
   if (const timeline::SegmentParts* same = listed_start(end.slots, running_digests)) {
     change.index = static_cast<std::uint32_t>(same->parts.size());
