@@ -1,14 +1,18 @@
 #include "net/tls/aead.h"
 
+#include <fmt/format.h>
 #include <openssl/evp.h>
 
+#include <optional>
 #include <stdexcept>
 
 #ifdef __x86_64__
+#include <dlfcn.h>
 #include <gcrypt.h>
 #include <intel-ipsec-mb.h>
 #endif
 
+#include "net/io/prefetch.h"
 #include "net/tls/openssl.h"
 
 namespace tidewave::net {
@@ -72,7 +76,7 @@ struct GcmRoutines {
 };
 
 // They use the wide AES instructions (VAES), which OpenSSL 3.0 does not.
-const GcmRoutines& gcm_routines(Cipher cipher) {
+const GcmRoutines& avx512_routines(Cipher cipher) {
   static const std::array<GcmRoutines, 2> routines = [] {
     const Owned<IMB_MGR, free_mb_mgr> library(alloc_mb_mgr(0));
     if (!library) throw std::bad_alloc();
@@ -87,15 +91,40 @@ const GcmRoutines& gcm_routines(Cipher cipher) {
   return routines[cipher == Cipher::kAes128Gcm ? 0 : 1];
 }
 
-class Avx512Gcm final : public Aead {
+// Only ipsec-mb 2 has these, and Debian 12 has version 1. So they are looked for when the program runs. Their
+// arguments are the same in both versions, and their keys take less room than those for AVX-512.
+std::optional<GcmRoutines> find_avx2_routines(int bits) {
+  void* const library = dlopen("libIPSec_MB.so.2", RTLD_NOW);
+  bool has_all = library != nullptr;
+  const auto find = [&]<class Routine>(Routine& routine, std::string_view step, std::string_view part = "") {
+    const std::string name = fmt::format("aes_gcm_{}_{}{}_vaes_avx2", step, bits, part);
+    routine = has_all ? reinterpret_cast<Routine>(dlsym(library, name.c_str())) : nullptr;
+    has_all = routine != nullptr;
+  };
+  GcmRoutines routines{};
+  find(routines.expand, "pre");
+  find(routines.begin, "init");
+  find(routines.encrypt, "enc", "_update");
+  find(routines.finish, "enc", "_finalize");
+  find(routines.decrypt_whole, "dec");
+  return has_all ? std::optional(routines) : std::nullopt;
+}
+
+// Every processor that has this also has VAES, which not every compiler can ask for.
+bool has_vaes() {
+  return __builtin_cpu_supports("vpclmulqdq") && __builtin_cpu_supports("avx2");
+}
+
+class IpsecMbGcm final : public Aead {
  public:
-  Avx512Gcm(Cipher cipher, std::string_view key) : routines_(gcm_routines(cipher)) {
+  IpsecMbGcm(const GcmRoutines& routines, std::string_view key) : routines_(routines) {
     routines_.expand(key.data(), &key_);
   }
-  ~Avx512Gcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
+  ~IpsecMbGcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
 
   void seal(const Nonce& nonce, std::string_view header, std::span<const std::string_view> pieces,
             char* out) override {
+    prefetch(&key_, sizeof key_);
     gcm_context_data state;
     routines_.begin(&key_, &state, as_octets(nonce.data()), as_octets(header.data()), header.size());
     for (const std::string_view piece : pieces) {
@@ -118,15 +147,17 @@ class Avx512Gcm final : public Aead {
  private:
   // A segment is seldom in the processor's cache, and the cipher alone would wait for each few lines of it.
   // Asking for a little at a time lets memory and the cipher work at once. What lies past the piece's end is
-  // usually the next record.
+  // usually the next record. Zen 4 gains only from a prefetch into its second cache, and Zen 5 only from one
+  // into its first. See journal/edge-roofline.md.
   void encrypt(gcm_context_data& state, std::string_view piece, char* out) {
-    constexpr std::size_t kStride = 3072;  // Four turns of the library's widest loop.
-    constexpr std::size_t kAhead = 2 * kStride;
-    constexpr std::size_t kCacheLine = 64;
+    constexpr std::size_t kStride = 1536;  // Two turns of the library's widest loop.
+    constexpr int kSecondCache = 2;
     for (std::size_t at = 0; at < piece.size(); at += kStride) {
       const std::string_view part = piece.substr(at, kStride);
-      for (std::size_t line = 0; piece.size() > kStride && line < part.size(); line += kCacheLine)
-        __builtin_prefetch(part.data() + kAhead + line);
+      for (std::size_t line = 0; piece.size() > kStride && line < part.size(); line += kCacheLine) {
+        __builtin_prefetch(part.data() + 4 * kStride + line, 0, kSecondCache);
+        __builtin_prefetch(part.data() + 2 * kStride + line);
+      }
       routines_.encrypt(&key_, &state, as_octets(out + at), as_octets(part.data()), part.size());
     }
   }
@@ -135,10 +166,10 @@ class Avx512Gcm final : public Aead {
   alignas(64) gcm_key_data key_;
 };
 
-// libgcrypt uses VAES without AVX-512, which ipsec-mb 1.3 does not.
-class Avx2Gcm final : public Aead {
+// libgcrypt uses VAES without AVX-512, which ipsec-mb 1.3 does not. It goes over the bytes twice.
+class GcryptGcm final : public Aead {
  public:
-  Avx2Gcm(Cipher cipher, std::string_view key) {
+  GcryptGcm(Cipher cipher, std::string_view key) {
     const int algorithm = cipher == Cipher::kAes128Gcm ? GCRY_CIPHER_AES128 : GCRY_CIPHER_AES256;
     gcry_cipher_hd_t handle = nullptr;
     check(gcry_cipher_open(&handle, algorithm, GCRY_CIPHER_MODE_GCM, 0));
@@ -184,9 +215,9 @@ std::unique_ptr<Aead> Aead::make(Cipher cipher, std::string_view key) {
 #ifdef __x86_64__
   // A machine that asks for validated code gets it from OpenSSL.
   if (EVP_default_properties_is_fips_enabled(nullptr) == 1) return make_portable(cipher, key);
-  // Every processor that has this also has VAES, which not every compiler can ask for.
-  if (__builtin_cpu_supports("vpclmulqdq") && cipher != Cipher::kChaCha20Poly1305) {
-    if (__builtin_cpu_supports("avx512vl")) return std::make_unique<Avx512Gcm>(cipher, key);
+  if (has_vaes() && cipher != Cipher::kChaCha20Poly1305) {
+    if (__builtin_cpu_supports("avx512vl")) return std::make_unique<IpsecMbGcm>(avx512_routines(cipher), key);
+    if (auto in_one_pass = make_avx2_in_one_pass(cipher, key)) return in_one_pass;
     return make_avx2(cipher, key);
   }
 #endif
@@ -198,7 +229,13 @@ std::unique_ptr<Aead> Aead::make_avx2(Cipher cipher, std::string_view key) {
   // In FIPS mode libgcrypt encrypts under no nonce but its own.
   static const bool usable = gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active();
   if (!usable) return make_portable(cipher, key);
-  return std::make_unique<Avx2Gcm>(cipher, key);
+  return std::make_unique<GcryptGcm>(cipher, key);
+}
+
+std::unique_ptr<Aead> Aead::make_avx2_in_one_pass(Cipher cipher, std::string_view key) {
+  static const std::array all{find_avx2_routines(128), find_avx2_routines(256)};
+  const std::optional<GcmRoutines>& routines = all[cipher == Cipher::kAes128Gcm ? 0 : 1];
+  return routines && has_vaes() ? std::make_unique<IpsecMbGcm>(*routines, key) : nullptr;
 }
 #endif
 

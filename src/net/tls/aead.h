@@ -22,8 +22,11 @@ class Aead {
   // OpenSSL's code, which runs anywhere.
   static std::unique_ptr<Aead> make_portable(Cipher cipher, std::string_view key);
 #ifdef __x86_64__
-  // libgcrypt's code, for AES-GCM only. It runs on any processor, and is fastest on those with VAES alone.
+  // libgcrypt's code, for AES-GCM only. It runs on any processor, and beats OpenSSL's on those with VAES
+  // alone.
   static std::unique_ptr<Aead> make_avx2(Cipher cipher, std::string_view key);
+  // ipsec-mb 2's code for those, which is faster still. Null without VAES, or if it is not installed.
+  static std::unique_ptr<Aead> make_avx2_in_one_pass(Cipher cipher, std::string_view key);
 #endif
   virtual ~Aead() = default;
 

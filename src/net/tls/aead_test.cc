@@ -31,6 +31,7 @@ class AeadTest : public testing::TestWithParam<Cipher> {
     all.push_back(Aead::make(GetParam(), key));
 #ifdef __x86_64__
     all.push_back(Aead::make_avx2(GetParam(), key));
+    if (auto installed = Aead::make_avx2_in_one_pass(GetParam(), key)) all.push_back(std::move(installed));
 #endif
     return all;
   }
