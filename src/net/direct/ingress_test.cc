@@ -3,8 +3,11 @@
 
 #include <bpf/bpf.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include "net/direct/claims.h"
+#include "net/direct/redundant_acks.bpf.h"
+#include "net/direct/redundant_acks.h"
 #include "net/io/card.h"
 
 namespace tidewave::net::direct {
@@ -41,6 +44,11 @@ class DirectIngress : public testing::TestWithParam<std::string> {
     return run.retval == XDP_DROP;
   }
 
+  void call_redundant(const tcp::Flow& whose, const tcp::AckRange& range) const {
+    const Socket table(dup(program->map("direct_redundant")));
+    RedundantAcks::open(table).value().set(RedundantAcks::hash_of(whose), range);
+  }
+
   std::vector<std::uint32_t> polled() {
     ingress->poll();
     return std::exchange(acks, {});
@@ -63,6 +71,42 @@ TEST_P(DirectIngress, TakesPacketsOnlyWhileTheConnectionIsClaimed) {
 TEST_P(DirectIngress, GivesNoRoomToBytesThatAHeaderOnlyClaims) {
   for (int i = 0; i < 1000; ++i) arrive({}, 2000, 2000);
   arrive({.acknowledgement = 1}, 2000);
+  EXPECT_THAT(polled(), ElementsAre(1));
+}
+
+TEST_P(DirectIngress, DropsTheRedundantAcknowledgementsUntilTheLoopTakesThatBack) {
+  call_redundant(flow, {.sequence = 5, .from = UINT32_MAX - 1, .span = 4});
+  for (const bool has_timestamps : {false, true}) {
+    for (std::uint32_t ack = UINT32_MAX - 2; ack != 4; ++ack)
+      EXPECT_TRUE(arrive({.sequence = 5, .acknowledgement = ack, .has_timestamps = has_timestamps}));
+    EXPECT_THAT(polled(), ElementsAre(UINT32_MAX - 2, UINT32_MAX - 1, 2, 3));
+  }
+  call_redundant(flow, {});
+  arrive({.sequence = 5, .acknowledgement = 1});
+  EXPECT_THAT(polled(), ElementsAre(1));
+}
+
+TEST_P(DirectIngress, DropsNoAcknowledgementThatSaysMore) {
+  call_redundant(flow, {.sequence = 5, .from = 0, .span = 100});
+  arrive({.sequence = 6, .acknowledgement = 1});
+  arrive({.sequence = 5, .acknowledgement = 2}, 12);
+  arrive({.sequence = 5, .acknowledgement = 3, .flags = tcp::kFin});
+  arrive({.sequence = 5, .acknowledgement = 4, .flags = tcp::kRst});
+  arrive({.sequence = 5, .acknowledgement = 5, .sack_count = 1});
+  arrive({.sequence = 5, .acknowledgement = 6, .has_timestamps = true, .sack_count = 1});
+  arrive({.sequence = 5, .acknowledgement = 7});
+  EXPECT_THAT(polled(), ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
+TEST_P(DirectIngress, DropsNoAcknowledgementForAConnectionThatHasTheSamePlaceInTheTable) {
+  const auto place_of = [](const tcp::Flow& any) { return direct_place(RedundantAcks::hash_of(any)); };
+  tcp::Flow other = flow;
+  do {
+    if (++other.remote_port == 0) ++other.local_port;
+  } while (place_of(other) != place_of(flow));
+  call_redundant(flow, {.sequence = 5, .from = 0, .span = 100});
+  call_redundant(other, {.sequence = 5, .from = 0, .span = 100});
+  arrive({.sequence = 5, .acknowledgement = 1});
   EXPECT_THAT(polled(), ElementsAre(1));
 }
 

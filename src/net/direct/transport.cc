@@ -6,6 +6,7 @@
 
 #include "net/direct/direct_stream.h"
 #include "net/direct/kernel_socket.h"
+#include "net/io/prefetch.h"
 
 namespace tidewave::net::direct {
 namespace {
@@ -27,6 +28,9 @@ Result<std::shared_ptr<Transport>> Transport::open(Loop& loop, std::uint32_t num
       Ingress::open(std::move(opened->ring), std::bind_front(&Transport::on_packet, transport.get()));
   if (!ingress) return fail(ingress.error());
   transport->ingress_ = *std::move(ingress);
+  Result<RedundantAcks> redundant_acks = RedundantAcks::open(opened->redundant_acks);
+  if (!redundant_acks) return fail(redundant_acks.error());
+  transport->redundant_acks_ = *std::move(redundant_acks);
   return transport;
 }
 
@@ -68,6 +72,7 @@ Transport::Outcome Transport::take_over(const Socket& socket, std::unique_ptr<St
   free_.pop_back();
   Slot& slot = slots_[index];
   *slot.entry = {.flow = candidate->flow, .route = *route};
+  slot.hash = RedundantAcks::hash_of(candidate->flow);
   slot.endpoint = std::make_unique<Endpoint>(wire_, *slot.entry, handover, *tls, std::move(on_events), now);
   stream = make_direct_stream(*this, index, std::move(stream), socket.counters(), begin_trial(index, socket));
   if (!ticker_) ticker_ = loop_.after(kTick, [this] { tick(); });
@@ -116,6 +121,7 @@ void Transport::run(std::uint32_t slot) {
   own.acks.give_to(own.endpoint->tcp());
   own.due = own.endpoint->run(loop_.now()).value_or(Instant::max());
   own.acks.begin(own.endpoint->tcp());
+  redundant_acks_.set(own.hash, own.acks.redundant());
   if (!own.endpoint->can_be_removed()) return set_alarm(slot);
   broker_.release(slot);
   own = {.entry = own.entry};
@@ -139,6 +145,7 @@ void Transport::on_packet(std::uint32_t slot, std::string_view packet, Instant a
     if (!segment || !tcp::has_valid_checksum(*incoming)) return;
     // Both of its sequence numbers must fit, which rules out the slot's former connection.
     if (own.acks.add(*segment, arrived)) {
+      redundant_acks_.set(own.hash, own.acks.redundant());
       if (own.acks.is_due()) make_ready(slot);
       return;
     }
@@ -155,6 +162,29 @@ void Transport::make_ready(std::uint32_t slot) {
   if (!std::exchange(slots_[slot].is_ready, true)) ready_.push_back(slot);
 }
 
+// A connection's state has left the cache since it last ran. It is fetched while those before it run: first
+// the endpoint, and then what that points to.
+void Transport::run_ready() {
+  const auto ready = [this](std::size_t place) {
+    return place < ready_.size() ? &slots_[ready_[place]] : nullptr;
+  };
+  for (std::size_t place = 0; place < ready_.size() + 2; ++place) {
+    if (const Slot* later = ready(place)) {
+      prefetch(later, sizeof *later);
+      prefetch(later->endpoint.get(), sizeof(Endpoint));
+    }
+    if (const Slot* next = ready(place - 1)) {
+      next->endpoint->prefetch();
+      redundant_acks_.prefetch(next->hash);
+    }
+    if (Slot* own = ready(place - 2)) {
+      own->is_ready = false;
+      run(ready_[place - 2]);
+    }
+  }
+  ready_.clear();
+}
+
 void Transport::tick() {
   const Instant began = loop_.now();
   ingress_->poll();
@@ -165,11 +195,7 @@ void Transport::tick() {
     slots_[slot].alarm = Instant::max();
     slots_[slot].due <= began ? make_ready(slot) : set_alarm(slot);
   }
-  for (const std::uint32_t slot : ready_) {
-    slots_[slot].is_ready = false;
-    run(slot);
-  }
-  ready_.clear();
+  run_ready();
   const bool is_idle = broker_.flush() && free_.size() == slots_.size();
   ticker_ = is_idle ? nullptr : loop_.after(began + kTick - loop_.now(), [this] { tick(); });
 }

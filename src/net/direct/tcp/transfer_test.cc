@@ -124,6 +124,7 @@ TEST(TcpTransfer, BatchedAcknowledgementsSaveRunsAndCostNoTime) {
       for (const bool batches : {false, true}) {
         Transfer transfer({.mbit = mbit, .round_trip = round_trip}, 1);
         transfer.batches_acks = batches;
+        transfer.thins_acks = false;
         took[batches] = play(transfer, 20);
         runs[batches] += transfer.runs;
       }
@@ -131,6 +132,37 @@ TEST(TcpTransfer, BatchedAcknowledgementsSaveRunsAndCostNoTime) {
     }
   }
   EXPECT_LT(runs[true], runs[false] / 2);
+}
+
+TEST(TcpTransfer, MostAcknowledgementsAreRedundant) {
+  std::map<bool, std::int64_t> read;
+  for (const double mbit : {5, 25, 100, 400}) {
+    for (const Duration round_trip : {3ms, 20ms, 100ms}) {
+      SCOPED_TRACE(testing::Message() << mbit << " Mbit/s, " << round_trip.count() << " us");
+      std::map<bool, Duration> took;
+      for (const bool thins : {false, true}) {
+        Transfer transfer({.mbit = mbit, .round_trip = round_trip}, 1);
+        transfer.thins_acks = thins;
+        took[thins] = play(transfer, 20);
+        read[thins] += transfer.acknowledgements;
+        EXPECT_EQ(transfer.connection.counters(transfer.now).timeouts, 0);
+      }
+      EXPECT_LT(took[true], took[false] * 1.05);
+    }
+  }
+  EXPECT_LT(read[true], read[false] / 2);
+}
+
+// The viewer delays its acknowledgement of an odd segment, so the one before that must be read.
+TEST(TcpTransfer, DroppedAcknowledgementsCauseNoProbe) {
+  Transfer transfer({.round_trip = 10ms}, 1);
+  play(transfer, 5);
+  const std::uint64_t before = transfer.connection.counters(transfer.now).retransmitted;
+  for (std::int64_t segments = 100; segments < 120; ++segments) {
+    transfer.download(segments * Transfer::kMss);
+    transfer.pass(2s);
+  }
+  EXPECT_EQ(transfer.connection.counters(transfer.now).retransmitted, before);
 }
 
 TEST(TcpTransfer, RandomLossCostsLittleTimeAndOnlyTheLostBytes) {
