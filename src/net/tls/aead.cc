@@ -148,7 +148,7 @@ class IpsecMbGcm final : public Aead {
   // A segment is seldom in the processor's cache, and the cipher alone would wait for each few lines of it.
   // Asking for a little at a time lets memory and the cipher work at once. What lies past the piece's end is
   // usually the next record. Zen 4 gains only from a prefetch into its second cache, and Zen 5 only from one
-  // into its first. See journal/edge-roofline.md.
+  // into its first. See journal/edge-core.md.
   void encrypt(gcm_context_data& state, std::string_view piece, char* out) {
     constexpr std::size_t kStride = 1536;  // Two turns of the library's widest loop.
     constexpr int kSecondCache = 2;
