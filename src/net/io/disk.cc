@@ -6,15 +6,13 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <map>
 #include <mutex>
-#include <span>
 #include <system_error>
 
 #include "base/body_buffer.h"
 #include "base/object_size.h"
+#include "net/io/thread_pool.h"
 
 namespace tidewave::net {
 namespace {
@@ -197,27 +195,12 @@ class FolderDisk final : public Disk {
  private:
   using Folder = std::pair<Lane, fs::path>;
 
-  using Pool = boost::asio::thread_pool;
+  using Pool = ThreadPool;
   // Syncs that wait side by side share one commit of the file system's own journal.
   static constexpr std::size_t kSyncsAtOnce = 32;
 
-  // To wake a thread costs the loop more than all else of an operation. So it wakes one for all that come
-  // until that one runs, which then wakes the others.
   void on_thread(Lane lane, std::function<void()> work) {
-    const auto nth = static_cast<std::size_t>(lane);
-    std::unique_lock lock(handing_over_);
-    unstarted_.at(nth).push_back(std::move(work));
-    if (unstarted_[nth].size() > 1) return;
-    lock.unlock();
-    boost::asio::post(lanes_[nth], [this, nth] { start_all(nth); });
-  }
-
-  void start_all(std::size_t lane) {
-    std::unique_lock lock(handing_over_);
-    std::vector<std::function<void()>> all = std::exchange(unstarted_[lane], {});
-    lock.unlock();
-    for (auto& other : std::span(all).subspan(1)) boost::asio::post(lanes_[lane], std::move(other));
-    all.front()();
+    lanes_.at(static_cast<std::size_t>(lane)).add(std::move(work));
   }
 
   template <class Callback, class Operation>
@@ -253,8 +236,6 @@ class FolderDisk final : public Disk {
   OpenFile lock_;
   std::mutex mutex_;
   std::map<Folder, std::vector<Done>> unsynced_names_;  // For each folder that is being synced.
-  std::mutex handing_over_;
-  std::array<std::vector<std::function<void()>>, 5> unstarted_;  // By lane.
   std::array<Pool, 5> lanes_{Pool(kSyncsAtOnce), Pool(4), Pool(8), Pool(1), Pool(kSyncsAtOnce)};
 };
 

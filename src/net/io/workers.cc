@@ -4,13 +4,14 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
 #include <utility>
 #include <vector>
+
+#include "net/io/semaphore.h"
 
 namespace tidewave::net {
 namespace {
@@ -51,7 +52,7 @@ class Workers::Pool {
       const std::lock_guard lock(mutex_);
       is_stopping_ = true;
     }
-    changed_.notify_all();
+    for (std::size_t nth = 0; nth < threads_.size(); ++nth) jobs_.release();
   }
 
   void add(const Place& place, std::shared_ptr<WorkerJob> job) {
@@ -60,7 +61,7 @@ class Workers::Pool {
       auto& queue = queues_[place.queue];
       queue.insert(place.at_front ? queue.begin() : queue.end(), std::move(job));
     }
-    changed_.notify_one();
+    jobs_.release();
   }
 
  private:
@@ -83,8 +84,8 @@ class Workers::Pool {
 
   // Null when it is time to stop.
   std::shared_ptr<WorkerJob> next() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return is_stopping_ || !queues_.empty(); });
+    jobs_.acquire();
+    const std::lock_guard lock(mutex_);
     if (is_stopping_) return nullptr;
     auto queue = queues_.upper_bound(last_served_);
     if (queue == queues_.end()) queue = queues_.begin();
@@ -97,7 +98,7 @@ class Workers::Pool {
 
   Scheduler& loop_;
   std::mutex mutex_;
-  std::condition_variable changed_;
+  Semaphore jobs_;  // Counts those in `queues_`.
   std::map<const void*, std::deque<std::shared_ptr<WorkerJob>>> queues_;  // None is empty.
   const void* last_served_ = nullptr;
   bool is_stopping_ = false;
