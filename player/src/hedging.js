@@ -3,6 +3,9 @@ import { SETTINGS } from "./settings.js";
 
 /** @import { Attempt } from "./attempt.js" */
 
+/** A request that has had no byte for this share of a segment's duration is late. */
+const LATE_SHARE = 0.75;
+
 /**
  * @typedef {object} Timing
  * @property {number} now
@@ -27,6 +30,14 @@ export const isUnanswered = (attempt, timing) =>
   isOverdue(attempt, timing) && (attempt.site.isSilent || attempt.site.ejectedAt !== undefined);
 
 /**
+ * An attempt that is still connecting has had the time that a ping would have given it, and its request is late.
+ * @param {Attempt} attempt
+ * @param {Timing} timing
+ */
+export const isSlowToConnect = ({ beganAt }, { now, dueAt, segmentMs, timeoutMs }) =>
+  now - Math.max(beganAt, dueAt) > 2 * timeoutMs && now - dueAt > LATE_SHARE * segmentMs;
+
+/**
  * Its site has been silent for as long as a ping is waited for.
  * @param {Attempt} attempt
  * @param {Timing} timing
@@ -42,7 +53,9 @@ export const isGone = ({ site, beganAt }, { now, dueAt }) =>
 export function isLate({ received, total }, { now, dueAt, segmentMs, timeoutMs }) {
   const elapsed = now - dueAt;
   if (elapsed < Math.max(segmentMs / 2, timeoutMs)) return false;
-  return received > 0 && total > 0 ? (elapsed * total) / received > segmentMs : elapsed > 0.75 * segmentMs;
+  return received > 0 && total > 0
+    ? (elapsed * total) / received > segmentMs
+    : elapsed > LATE_SHARE * segmentMs;
 }
 
 /**

@@ -2,7 +2,7 @@
 import { Attempt } from "./attempt.js";
 import { statedDigest } from "./checksum.js";
 import { isOk, withoutAuthorization } from "./exchange.js";
-import { isGone, isLate, isOutrun, isOverdue, isUnanswered } from "./hedging.js";
+import { isGone, isLate, isOutrun, isOverdue, isSlowToConnect, isUnanswered } from "./hedging.js";
 import { abortError, timeoutError } from "./platform.js";
 import { hasEndedSession } from "./session.js";
 import { SETTINGS } from "./settings.js";
@@ -120,12 +120,29 @@ export class Transfer {
     const running = this.#running;
     for (const attempt of running) {
       const { site } = attempt;
+      if (this.#isConnecting(attempt, timing)) continue;
       if (isOverdue(attempt, timing) && timing.now - site.heardAt > timing.timeoutMs) site.ping();
     }
     if (refusal && running.every((attempt) => isGone(attempt, timing))) return this.#finish(refusal);
     if (!next) return;
-    if (running.every((attempt) => isUnanswered(attempt, timing))) this.#hedge(next, true);
-    else if (running.length === 1 && !this.#wasLate) this.#hedgeIfLate(running[0], next, timing);
+    const isLost = (/** @type {Attempt} */ attempt) =>
+      isUnanswered(attempt, timing) ||
+      (this.#isConnecting(attempt, timing) && isSlowToConnect(attempt, timing));
+    if (running.every(isLost)) this.#hedge(next, true);
+    else if (running.length === 1 && !this.#wasLate && !this.#isConnecting(running[0], timing))
+      this.#hedgeIfLate(running[0], next, timing);
+  }
+
+  /**
+   * A page cannot see connections, but has none to a backup that it has not heard of late. All of a lost site's
+   * viewers then queue for handshakes, and a ping or an early hedge would only add another.
+   * @param {Attempt} attempt
+   * @param {Timing} timing
+   */
+  #isConnecting({ site }, { now }) {
+    const { target, backups } = this.#plan;
+    const isBackup = site.base !== target.base && backups.includes(site.base);
+    return isBackup && now - site.heardAt > SETTINGS.leastEjectionMs;
   }
 
   /**

@@ -49,6 +49,28 @@ test("a second silent site is passed too, also in a hidden tab", async () => {
   }
 });
 
+test("a backup that is slow to connect gets no ping, and no other is asked until the request is late", async () => {
+  for (const [delayMs, others] of [
+    [1300, []],
+    [1800, ["segment west"]],
+  ]) {
+    const { world, load, route } = await playing();
+    world.fault = ({ site }) => (site === HOME ? { isDead: true } : { delayMs: site === EAST ? delayMs : 0 });
+    await load(nameOf(1));
+    assert.deepEqual(route(), ["segment home", "segment east", ...others]);
+  }
+});
+
+test("a backup that the viewer plays from is pinged and passed as soon as its own site", async () => {
+  const { world, load, at } = await playing();
+  at(HOME, { isDead: true });
+  await load(nameOf(1));
+  world.fault = ({ site }) => ({ isSilent: site !== WEST });
+  const began = world.now;
+  await load(nameOf(2));
+  assert.ok(world.now - began < 1000);
+});
+
 test("a playlist that a fresh site holds goes to no other site", async () => {
   const { world, load } = await playing();
   world.fault = ({ kind }) => ({ delayMs: kind === "playlist" ? 8000 : 0 });

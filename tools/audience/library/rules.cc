@@ -92,6 +92,17 @@ bool Rules::is_overdue(const Attempt& attempt, Duration now) const {
   return now - std::max(attempt.heard_at, request_.due_at) >= sites_.timeout();
 }
 
+// A ping or an early hedge would only add a handshake to the queue in which it waits.
+bool Rules::is_connecting(const Attempt& attempt, Duration now) const {
+  return sites_.is_backup(*attempt.site) && now - attempt.site->heard_at > kLeastEjection;
+}
+
+bool Rules::is_slow_to_connect(const Attempt& attempt, Duration now) const {
+  return is_connecting(attempt, now) &&
+         now - std::max(attempt.began_at, request_.due_at) > 2 * sites_.timeout() &&
+         now - request_.due_at > segment_ * 3 / 4;
+}
+
 bool Rules::is_late(const Attempt& attempt, Duration now) const {
   const Duration elapsed = now - request_.due_at;
   if (elapsed < std::max(segment_ / 2, sites_.timeout())) return false;
@@ -109,7 +120,8 @@ void Rules::tick(Duration now) {
 
   const std::vector<Attempt*> all = running();
   for (const Attempt* attempt : all) {
-    if (is_overdue(*attempt, now) && now - attempt->site->heard_at > sites_.timeout())
+    if (!is_connecting(*attempt, now) && is_overdue(*attempt, now) &&
+        now - attempt->site->heard_at > sites_.timeout())
       sites_.ping(*attempt->site, now);
   }
   const auto is_gone = [&](const Attempt* one) {
@@ -118,11 +130,12 @@ void Rules::tick(Duration now) {
   if (has_refusal && std::ranges::all_of(all, is_gone)) return finish(request_.refusal.value_or(Answer{}));
   if (next == nullptr) return;
   const auto is_unanswered = [&](const Attempt* one) {
-    return is_overdue(*one, now) && (sites_.is_silent(*one->site, now) || one->site->ejected_at);
+    return is_slow_to_connect(*one, now) ||
+           (is_overdue(*one, now) && (sites_.is_silent(*one->site, now) || one->site->ejected_at));
   };
   if (std::ranges::all_of(all, is_unanswered)) {
     hedge(now, next, true);
-  } else if (all.size() == 1 && !request_.was_late) {
+  } else if (all.size() == 1 && !request_.was_late && !is_connecting(*all.front(), now)) {
     hedge_if_late(now, *all.front(), *next);
   }
 }

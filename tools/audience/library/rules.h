@@ -102,6 +102,8 @@ class Rules {
   std::vector<Attempt*> running();
   Site* next_site(Duration now);
   bool is_overdue(const Attempt& attempt, Duration now) const;
+  bool is_connecting(const Attempt& attempt, Duration now) const;
+  bool is_slow_to_connect(const Attempt& attempt, Duration now) const;
   bool is_late(const Attempt& attempt, Duration now) const;
   void tick(Duration now);
   void drop_outrun(Duration now);

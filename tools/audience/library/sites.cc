@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kFirstByteAtFirst = 500ms;
 constexpr std::size_t kFirstBytesKept = 16;
 constexpr Duration kPingGap = 1s;
-constexpr Duration kLeastEjection = 20s;
 constexpr Duration kMostEjection = 60s;
 constexpr int kHealthyAfter = 3;
 

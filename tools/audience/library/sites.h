@@ -18,6 +18,7 @@ namespace tidewave::audience::library {
 // As in player/src/settings.js.
 inline constexpr Duration kLeastTimeout = 400ms;
 inline constexpr Duration kPingTimeout = 5s;
+inline constexpr Duration kLeastEjection = 20s;
 inline constexpr Duration kLongAgo = -24h;
 
 struct Site {
