@@ -59,6 +59,11 @@ class Connection final : private Protocol::Carrier {
   bool is_idle() const { return phase_ == Phase::kIdle; }
   // A stranger that has taken far more time than it needs to show a session or a credential.
   bool is_costly() const;
+  // Its reply comes after its turn has ended, and is not being paced.
+  bool is_answered_late() const { return phase_ == Phase::kAnswer && !output_limit_; }
+  bool has_asked() const { return has_asked_; }
+  // The handler has favoured it on a viewers' port.
+  bool is_viewer() const;
   // A viewer whose requests have taken far more time than a player's do. A pause of the process looks the
   // same.
   bool is_demanding() const;
@@ -93,7 +98,6 @@ class Connection final : private Protocol::Carrier {
   void retry_output() override { socket_.cork(false); }
 
   bool is_unauthenticated() const;
-  bool is_viewer() const;
 
   // Each says whether it made progress.
   bool read();

@@ -22,7 +22,8 @@ class EpollServer final : public Server, private Connection::Owner {
   ~EpollServer() override;
   std::uint16_t port() const override { return service_.options.address.port; }
   const ServerStats& stats() const override { return service_.stats; }
-  std::size_t count_ready() const override { return ready_.size() + demanding_.size(); }
+  std::size_t count_ready() const override { return ready_.size() + answered_.size() + demanding_.size(); }
+  std::size_t count_connecting() const override { return handshakes_.size() + newcomers_.size(); }
   std::optional<Instant> oldest_upload() const override;
   bool is_worth_awaiting() const override;
   void stop_listening() override;
@@ -61,8 +62,8 @@ class EpollServer final : public Server, private Connection::Owner {
   Duration slice() const;
   void serve_first_ready();
   void serve_demanding();
-  bool has_ready() const { return !ready_.empty() || !demanding_.empty(); }
-  bool is_connecting() const { return !handshakes_.empty() || !newcomers_.empty(); }
+  bool has_ready() const { return !ready_.empty() || !answered_.empty() || !demanding_.empty(); }
+  bool is_connecting() const { return !handshakes_.empty() || !newcomers_.empty() || !passed_over_.empty(); }
   void note_who_waits();
   template <class Work>
   void within_share(TimeShare& share, bool others_wait, const Work& work);
@@ -77,6 +78,9 @@ class EpollServer final : public Server, private Connection::Owner {
   bool advance(Connection& connection);
   bool newcomer_is_overdue() const;
   void serve_newcomer();
+  bool has_guests() const { return share_of_viewers_ > 0.5; }
+  void greet_guests();
+  void greet_guest();
 
   // Accepting, within the descriptors that the process has: server_accepting.cc.
   void await_request(Connection& connection);
@@ -113,15 +117,18 @@ class EpollServer final : public Server, private Connection::Owner {
   std::vector<std::unique_ptr<Connection>> connections_;
   Queue urgent_;
   Queue ready_;
+  Queue answered_;  // They go before those when the next round begins.
   Queue demanding_;
   TimeShare for_the_demanding_{2};
   Queue handshakes_;
   Queue newcomers_;
+  Queue passed_over_;  // Guests who would leave before they were answered. The latest is first.
   Queue costly_;
   Unproven unproven_;                     // By `awaited_since`.
   Crowding crowding_;                     // Of those, on a port that uses the reserve.
   std::optional<Instant> backlog_since_;  // No round since has served all that were ready.
   Instant yielded_at_;
+  double share_of_viewers_ = 0;  // Of the last TLS connections: those whose first request was a session's.
   Handle sweep_timer_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // For callbacks that Asio has already queued.
   bool may_accept_ = false;

@@ -69,6 +69,24 @@ class Newcomers : public TlsFixture {
     return between;
   }
 
+  // The last connections all began by asking for this.
+  void start_tls_after(std::string_view target) {
+    options.is_public = true;
+    start_tls();
+    for (int i = 0; i < 20; ++i) connect().ask(get(target));
+  }
+
+  // A crowd without tickets is accepted in one round. Gives its members in the order of their coming, as 1 if
+  // they were among the first that were answered.
+  std::vector<int> first_greeted() {
+    for (int i = 0; i < kCrowd; ++i) greet(nullptr);
+    EXPECT_TRUE(eventually([&] { return std::ranges::any_of(greeters_, has_heard); }));
+    std::vector<int> heard;
+    for (const SecureClient& client : greeters_) heard.push_back(has_heard(client) ? 1 : 0);
+    for (SecureClient& client : greeters_) EXPECT_EQ(client.ask(get("/")).status, 200);
+    return heard;
+  }
+
   static bool has_heard(const SecureClient& client) {
     std::array<char, 1> byte{};
     return !peek(client.socket(), byte).empty();
@@ -236,6 +254,41 @@ TEST_F(Newcomers, WhoLeaveTheQueueForHandshakesAreClosedOutOfTurn) {
   crowd.back()->close();
   ASSERT_TRUE(eventually([&] { return server->stats().connections < kCrowd; }));
   EXPECT_FALSE(has_heard(*crowd[kCrowd / 2]));
+}
+
+TEST_F(Newcomers, WithoutTicketsGoNewestFirst) {
+  start_tls_after("/new");
+  EXPECT_TRUE(std::ranges::is_sorted(first_greeted()));
+}
+
+TEST_F(Newcomers, GoOldestFirstWhileMostTurnOutToBePlaying) {
+  options.limits.guest_wait = 1h;
+  start_tls_after("/playing?session");
+  EXPECT_TRUE(std::ranges::is_sorted(first_greeted(), std::greater{}));
+}
+
+TEST_F(Newcomers, WhoArePlayingButWouldGiveUpArePassedOverAndGreetedLater) {
+  options.limits.guest_wait = 0s;
+  start_tls_after("/playing?session");
+  EXPECT_TRUE(std::ranges::is_sorted(first_greeted()));
+}
+
+// A playlist waits for a refresh, and on a starved edge a second wait in the queue would time it out.
+TEST_F(Newcomers, AViewersLateAnswerDoesNotQueueAgain) {
+  constexpr std::size_t kViewers = 20;
+  options.is_public = true;
+  start();
+  std::vector<RawClient*> playing;
+  for (std::size_t i = 0; i < kViewers; ++i) playing.emplace_back(&arrive(get("/playing?session")))->reply();
+  RawClient& waiting = arrive(get("/hold?session"));
+  ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+  handler.seen.clear();
+  handler.cost = 2ms;
+  for (RawClient* viewer : playing) viewer->socket().send(get("/playing?session"));
+  ASSERT_TRUE(eventually([&] { return !handler.seen.empty(); }));
+  handler.held.front().send({200});
+  EXPECT_EQ(waiting.reply().status, 200);
+  EXPECT_LT(handler.seen.size(), kViewers / 2);
 }
 
 TEST_F(Newcomers, AHelloThatComesInPiecesIsWaitedFor) {

@@ -38,6 +38,8 @@ struct ServerLimits {
   Duration newcomer_wait = 1s;  // For spare time. Then a plain request takes its turn like any other.
   // While the oldest handshake has waited for longer than this, the newest goes first.
   Duration handshake_wait = 1s;
+  // While most new connections are playing viewers', the oldest goes first that can be playing within this.
+  Duration guest_wait = 1700ms;
   // Once requests have queued for so long without a break, new connections get a small share of the time.
   Duration backlog_time = 300ms;
 };
@@ -123,6 +125,8 @@ class Server {
   virtual const ServerStats& stats() const = 0;
   // Counts the connections that wait for their turn.
   virtual std::size_t count_ready() const = 0;
+  // And those that wait for a step of their handshake, or as newcomers.
+  virtual std::size_t count_connecting() const = 0;
   // When the oldest HTTP/1.1 request began whose body the handler has let in, and is still arriving.
   virtual std::optional<Instant> oldest_upload() const = 0;
   // Whether a stopping process should wait for any connection: not for one whose client has stopped reading.

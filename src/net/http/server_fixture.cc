@@ -18,6 +18,7 @@ void RecordingHandler::handle(const http::Request& request, http::Responder resp
   std::string_view path = request.path();
   seen.push_back(fmt::format("{} {}", request.target, request.body.view()));
   std::this_thread::sleep_for(cost);
+  if (request.query("session")) responder.favour_connection();
   if (path == "/hold") {
     held.push_back(std::move(responder));
   } else if (take_prefix(path, "/bytes/")) {

@@ -22,7 +22,8 @@ namespace tidewave::net {
 std::string random_bytes(std::size_t size);
 
 // "/bytes/N" gets random_bytes(N), "/hold" waits for the test, and anything else gets its target and body
-// back. An upload to "/secret" is refused from its head, and one to "/small" may have 4 bytes.
+// back. An upload to "/secret" is refused from its head, and one to "/small" may have 4 bytes. "?session"
+// makes a connection a viewer's.
 class RecordingHandler final : public http::Handler {
  public:
   std::optional<http::Response> screen(const http::Request& head) override;

@@ -20,6 +20,13 @@ constexpr Duration kCrowdSlice = kSlice / 8;
 constexpr std::size_t kCrowdToGather = 500;
 constexpr std::size_t kEventsPerRound = 256;
 constexpr std::size_t kLongestHello = 4096;
+// Guests' handshakes are made in runs of this length, and the requests that came meanwhile in one too, which
+// costs both less. It is too short to look like a queue.
+constexpr Duration kGuestSlice = 10ms;
+// Whether guests are coming is judged by about so many connections.
+constexpr double kConnectionsJudged = 16;
+// For TCP and TLS, the first request, and a segment if that was for a playlist.
+constexpr int kRoundTripsToPlay = 4;
 
 }  // namespace
 
@@ -51,7 +58,8 @@ void EpollServer::schedule(Connection& connection) {
   } else if (connection.turn == Turn::kFirst || connection.is_urgent()) {
     urgent_.push_back(connection);
   } else if (!connection.handshaking() || service_.offloads(Workers::Lane::kHandshakes)) {
-    ready_.push_back(connection);
+    // A request that has had to wait for its answer has queued once already.
+    (connection.is_answered_late() && connection.is_viewer() ? answered_ : ready_).push_back(connection);
   } else if (connection.handshake_begun()) {
     handshakes_.push_front(connection);  // Finishing is cheap, and frees tens of kilobytes.
   } else {
@@ -67,6 +75,7 @@ void EpollServer::serve() {
   const bool more_events = collect_events();
   const std::uint64_t requests_before = service_.stats.requests;
   serve_urgent();
+  ready_.splice(ready_.begin(), answered_);
   const Instant end = loop_.now() + slice();
   while (!ready_.empty() && loop_.now() < end) serve_first_ready();
   if (!demanding_.empty()) serve_demanding();
@@ -83,9 +92,13 @@ void EpollServer::serve() {
   bool more_to_accept = meet_crowd();
   note_who_waits();
   SpareTime& spare = loop_.spare_time();
-  if (is_connecting()) {
+  if (is_connecting() && has_guests() && !more_events && spare.servers_behind == 0) {
+    greet_guests();
+    more_to_accept = may_accept_;
+  } else if (is_connecting()) {
     within_share(spare.for_connecting, spare.servers_behind > 0, [&] {
       if (!handshakes_.empty()) return advance_handshake();
+      if (has_guests() || newcomers_.empty()) return greet_guest();
       const bool has_spare_time = !has_ready() && !more_events && !more_to_accept;
       do {
         serve_newcomer();
@@ -240,7 +253,11 @@ void EpollServer::advance_first(Queue& queue) {
 
 bool EpollServer::advance(Connection& connection) {
   const bool had_begun = connection.handshake_begun();
+  const bool had_asked = connection.has_asked();
   const bool goes_on = connection.advance();
+  if (!had_asked && connection.has_asked() && service_.options.tls && service_.options.is_newcomer)
+    share_of_viewers_ =
+        std::lerp(share_of_viewers_, connection.is_viewer() ? 1.0 : 0.0, 1 / kConnectionsJudged);
   if (!connection.is_unproven()) {
     stop_awaiting(connection);
   } else if (connection.handshake_begun() != had_begun || !connection.unproven_hook.is_linked()) {
@@ -254,6 +271,27 @@ bool EpollServer::newcomer_is_overdue() const {
   // One that got into a short queue may have spent its wait on connecting.
   const Duration wait = service_.options.limits.newcomer_wait / (short_queue_ ? 4 : 1);
   return newcomers_.front().socket().input_age() >= wait;
+}
+
+void EpollServer::greet_guests() {
+  const Instant end = loop_.now() + kGuestSlice;
+  do {
+    handshakes_.empty() ? greet_guest() : advance_handshake();
+  } while (is_connecting() && loop_.now() < end);
+}
+
+// A hello does not show that its client is playing, but those before it do. Such a client has a deadline, and
+// a lost site's come in one burst. So the oldest goes first, unless it would give up before it was answered.
+void EpollServer::greet_guest() {
+  while (!newcomers_.empty()) {
+    const http::SocketCounters oldest = newcomers_.back().socket().counters();
+    const bool is_in_time =
+        oldest.input_age + kRoundTripsToPlay * oldest.round_trip < service_.options.limits.guest_wait;
+    Queue& to = is_in_time ? newcomers_ : passed_over_;
+    to.splice(to.begin(), newcomers_, std::prev(newcomers_.end()));
+    if (is_in_time) return advance_first(newcomers_);
+  }
+  advance_first(passed_over_);
 }
 
 // One that is sent away costs only a single packet, and no place in the epoll set.
