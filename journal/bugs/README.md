@@ -43,6 +43,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [DASH ends a break too early after a jump of dates](cue-before-a-jump-of-dates.md)
 - [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
 - [`apply` took files that stopped viewers, and refused some that were needed](files-that-stop-viewers.md)
+- [A lost region's viewers stalled in their handshakes](guests-wait-for-handshakes.md)
 - [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
 - [An idle edge became nearly everybody's backup, and was overrun](idle-edge-draws-all.md)
 - [An origin whose folder was emptied under it never started again](journal-emptied-under-its-origin.md)
@@ -64,6 +65,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
 - [A misspelt table left a paid channel free, and tokens travelled in the clear](paid-channels-were-open.md)
 - [One joined edge without HTTPS blocked every change of a paid channel](joined-edge-blocked-the-api.md)
+- [A slow machine shed no viewers](slow-machine-sheds-nobody.md)
 - [A stale folder has two ways past the origins' memory of withdrawn keys](two-ways-past-the-origins.md)
 - [Parts were not counted towards `max_buffered`](parts-outgrow-the-buffer.md)
 - [Counted parts kept out the segments that they waited for](parts-keep-segments-out.md)

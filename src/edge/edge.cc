@@ -294,7 +294,7 @@ class RunningEdge final : public Edge {
     const bool draining = draining_since_ || stuck_fills_;
     std::vector<overload::Destination> backup_sites = evacuation_.update(freshness_);
     if (segments_.filler().rewinds_are_late()) rewinds_late_until_ = now + kLateRewindsCountFor;
-    const OverloadActions actions{.overloaded = decision_.excess > 0,
+    const OverloadActions actions{.overloaded = decision_.excess > 0 || decision_.to_shed > 0,
                                   .draining = draining,
                                   .steady = !draining && freshness_.fresh_for(kSteadyAfter, now) &&
                                             freshness_.is_within(kSteadyWithin, now),
@@ -309,6 +309,8 @@ class RunningEdge final : public Edge {
     if (std::exchange(actions_, actions) != actions)
       tell_workers([actions](Worker& worker) { worker.apply_actions(actions); });
 
+    if (decision_.to_shed > 0 && now >= std::exchange(shed_at_, now) + overload::kCooldown)
+      log::warn("this edge has more viewers than it can serve, and moves some to any site with room");
     const bool were_late = std::exchange(late_fills_, segments_.late());
     if (late_fills_ && !were_late) {
       log::warn("fills are late: a link above this edge is full");
@@ -398,7 +400,8 @@ class RunningEdge final : public Edge {
             loop_.now() >= asked_at_ + kUnvisitedAfter,
             {static_cast<std::uint32_t>(sessions_.viewers()), decision_.few_late.viewers > 0},
             sessions_.held_places(),
-            draining_since_.has_value()};
+            draining_since_.has_value(),
+            count(decision_.to_shed)};
   }
 
   overload::Situation situation() const {
@@ -544,6 +547,7 @@ class RunningEdge final : public Edge {
   Instant ladders_read_at_ = Instant::min();
   OverloadActions actions_;
   Instant reported_at_;
+  Instant shed_at_ = Instant::min();
   std::string last_guest_site_;
 
   SiteWatch site_;

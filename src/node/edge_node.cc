@@ -80,6 +80,7 @@ class Listeners {
       totals.accepted += static_cast<double>(stats.accepted);
       totals.bytes_sent += static_cast<double>(stats.bytes_sent);
       totals.ready += port.server->count_ready();
+      totals.ungreeted += static_cast<double>(port.server->count_connecting());
     }
     return totals;
   }

@@ -55,6 +55,7 @@ struct LoopTotals {
   double bytes_sent = 0;
   std::size_t ready = 0;  // Connections that now wait for their turn.
   Duration waiting{};     // The part of `awake` in which it had no core.
+  double ungreeted = 0;   // Of the accepted connections, those that now wait for their handshake.
 };
 
 // Sampled deliveries that met a queue, and that did not. Each session has one vote for each segment.
@@ -89,6 +90,7 @@ struct Usage {
   double joins = 0;          // Newcomers that asked for their first segment.
   double reloads = 0;        // Playlist requests that were not redirected.
   double reconnections = 0;  // New connections of sessions that had begun earlier.
+  double guests = 0;         // Such sessions that are new to this edge.
 
   // Requests within their sessions' shares, and the segment bytes that those asked for.
   double requests = 0;

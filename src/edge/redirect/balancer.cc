@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "overload/routing/move_pace.h"
 #include "overload/tuning.h"
 
 namespace tidewave::edge {
@@ -31,6 +32,8 @@ void Balancer::reconfigure(const Configuration& configuration) {
   is_router_ = configuration.site.empty();
   dispatcher_.reconfigure(configuration.directory, {configuration.name, configuration.site,
                                                     configuration.routers, configuration.addresses});
+  const std::lock_guard lock(mutex_);
+  site_ = configuration.site;
 }
 
 void Balancer::follow(const overload::PlacesTable& places, Reachability& reachability, std::uint64_t random,
@@ -60,13 +63,13 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
   promises_ = promises_ * keep + arrived;
   broken_promises_ = broken_promises_ * keep + sent_here_in_vain_.exchange(0);
   const double kept = 1 - std::min(promises_, broken_promises_) / (promises_ + overload::kFewestVotes);
-  if (room.excess > 0) had_excess_at_ = now;
+  if (room.excess > 0 || room.to_shed > 0) had_excess_at_ = now;
   if (turned_away_.exchange(0) > 0) turned_away_at_ = now;
   places.report(
       {.id = id_,
        .free = narrow(kept * static_cast<double>(room.free)),
        .spare = now < had_excess_at_ + kRestAfterExcess ? 0 : narrow(static_cast<double>(room.spare)),
-       .redirecting = now < turned_away_at_ + kRecently,
+       .redirecting = now < std::max(turned_away_at_, had_excess_at_) + kRecently,
        .condition = condition_of(room),
        .arriving = narrow(std::round(room.share_that_plays * arriving_)),
        .vacant = narrow(static_cast<double>(room.vacant)),
@@ -77,13 +80,14 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
 
   const std::lock_guard lock(mutex_);
   excess_ = room.excess;
+  to_shed_ = room.to_shed;
   is_over_max_viewers_ = room.is_over_max_viewers;
   if (now - swept_at_ >= kMoveRemembered / 4) {
     swept_at_ = now;
     boost::unordered::erase_if(
         moves_, [&](const auto& move) { return now - move.second.asked_at > kMoveRemembered; });
   }
-  is_moving_ = excess_ > 0 || !moves_.empty();
+  is_moving_ = excess_ > 0 || to_shed_ > 0 || !moves_.empty();
 }
 
 std::shared_ptr<const overload::Cutoffs> Balancer::cutoffs() {
@@ -103,33 +107,40 @@ void Balancer::note_sent_to(const overload::Destination& destination) {
   sent_to_.insert(std::move(url));
 }
 
-std::optional<overload::Destination> Balancer::moved_to(SessionId session,
-                                                        const overload::Constraints& constraints,
+std::optional<overload::Destination> Balancer::moved_to(const overload::Guest& session, std::string_view home,
                                                         Instant now) {
   const std::lock_guard lock(mutex_);
-  const auto known = moves_.find(session);
+  const auto known = moves_.find(session.lot);
   if (known == moves_.end()) return std::nullopt;
-  auto destination = dispatcher_.find(known->second.to, constraints);
+  const Move& move = known->second;
+  auto destination = move.site.empty() ? dispatcher_.find(move.to, session.constraints)
+                                       : dispatcher_.find_guest(move.site, move.to, session);
   // If the edge that it was moved to has died, it is placed again: this one is still over its limit.
-  if (!destination) destination = dispatcher_.place_viewer(constraints, now);
+  if (!destination) destination = dispatcher_.place_viewer(session.constraints, now);
+  if (!destination && !move.site.empty()) destination = dispatcher_.place_guest(session, home, now);
   if (destination) {
-    known->second = {destination->id, now};
+    remember(session.lot, *destination, now);
   } else {
     moves_.erase(known);
   }
   return destination;
 }
 
-std::optional<overload::Destination> Balancer::move(SessionId session,
-                                                    const overload::Constraints& constraints, Instant now) {
+std::optional<overload::Destination> Balancer::move(const overload::Guest& session, std::string_view home,
+                                                    Duration round_trip, Instant now) {
   const std::lock_guard lock(mutex_);
   auto destination =
-      excess_ > 0 ? dispatcher_.place_viewer(constraints, now, is_over_max_viewers_) : std::nullopt;
-  if (destination) {
-    --excess_;
-    moves_[session] = {destination->id, now};
-  }
+      excess_ > 0 ? dispatcher_.place_viewer(session.constraints, now, is_over_max_viewers_) : std::nullopt;
+  if (!destination && to_shed_ > 0 && round_trip <= overload::kLongestTripToShed)
+    destination = dispatcher_.place_guest(session, home, now);
+  if (!destination) return std::nullopt;
+  for (std::size_t* left : {&excess_, &to_shed_}) *left -= *left > 0 ? 1 : 0;
+  remember(session.lot, *destination, now);
   return destination;
+}
+
+void Balancer::remember(SessionId session, const overload::Destination& to, Instant now) {
+  moves_[session] = {to.id, to.site_name == site_ ? "" : std::string(to.site_name), now};
 }
 
 void Balancer::forget(SessionId session) {

@@ -30,6 +30,7 @@ struct Room {
   overload::Census census;
   std::vector<overload::HeldPlaces> held;  // Of the vacant places.
   bool is_leaving = false;
+  std::size_t to_shed = 0;  // Viewers that must leave, if need be for other sites.
 };
 
 class Balancer {
@@ -59,11 +60,11 @@ class Balancer {
   bool is_moving() const { return is_moving_.load(std::memory_order_relaxed); }
   // Where this session has been moved, if that edge still lives. Most players ask the old URL again and
   // again.
-  std::optional<overload::Destination> moved_to(SessionId session, const overload::Constraints& constraints,
+  std::optional<overload::Destination> moved_to(const overload::Guest& session, std::string_view home,
                                                 Instant now);
-  // Moves the session if somebody must leave and the site has room.
-  std::optional<overload::Destination> move(SessionId session, const overload::Constraints& constraints,
-                                            Instant now);
+  // Moves the session if somebody must leave and there is room. `home` is the site where it began.
+  std::optional<overload::Destination> move(const overload::Guest& session, std::string_view home,
+                                            Duration round_trip, Instant now);
   void forget(SessionId session);
 
   // Where this edge sends all who wait while its site is cut off. Empty while they stay.
@@ -78,8 +79,12 @@ class Balancer {
  private:
   struct Move {
     overload::EdgeId to = 0;
+    std::string site;  // Empty for this one.
     Instant asked_at;
   };
+
+  // Call it with the lock.
+  void remember(SessionId session, const overload::Destination& to, Instant now);
 
   overload::Dispatcher dispatcher_;
   mutable overload::WaitingList waiting_list_;  // Reading it drops those who have not come back.
@@ -101,7 +106,9 @@ class Balancer {
   std::atomic<bool> has_cutoffs_ = false;
   std::mutex mutex_;
   std::shared_ptr<const overload::Cutoffs> cutoffs_;
+  std::string site_;
   std::size_t excess_ = 0;
+  std::size_t to_shed_ = 0;
   bool is_over_max_viewers_ = false;
   boost::unordered_flat_map<SessionId, Move> moves_;
   std::set<std::string> sent_to_;  // URLs, since follow() last passed them on.

@@ -16,7 +16,7 @@ namespace {
 const metrics::CounterDef kNewcomers{"tidewave_redirected_newcomers_total",
                                      "Newcomers that this edge or router sent to an edge or site with room."};
 const metrics::CounterDef kMoved{"tidewave_edge_moved_viewers_total",
-                                 "Playing viewers that this edge moved to another of its site."};
+                                 "Playing viewers that this edge moved to another edge."};
 const metrics::CounterDef kEvacuated{
     "tidewave_edge_evacuated_requests_total",
     "Requests that this edge redirected to another site, as its own was cut off."};
@@ -258,8 +258,9 @@ bool Redirector::can_move(const http::Request& request) const {
          balancer_.dispatcher().allows_any_move(constraints_of_move(approach_of(request), hops));
 }
 
-std::optional<http::Response> Redirector::move(const http::Request& request, SessionId session,
+std::optional<http::Response> Redirector::move(const http::Request& request, const PlayingViewer& viewer,
                                                overload::SessionTable& sessions, Instant now) {
+  const SessionId session = viewer.session;
   if (now >= next_sample_at_) {
     next_sample_at_ = now + overload::kTick;
     sessions.note_mobility(session, can_move(request));
@@ -274,10 +275,11 @@ std::optional<http::Response> Redirector::move(const http::Request& request, Ses
   if (hops.size() >= kMostMoves) return std::nullopt;
 
   const Approach approach = approach_of(request);
-  const overload::Constraints constraints = constraints_of_move(approach, hops);
-  auto destination = balancer_.moved_to(session, constraints, now);
+  overload::Guest moving = guest(session, viewer.channel, approach);
+  moving.constraints = constraints_of_move(approach, hops);
+  auto destination = balancer_.moved_to(moving, viewer.home, now);
   if (!destination && sessions.counts(session)) {
-    destination = balancer_.move(session, constraints, now);
+    destination = balancer_.move(moving, viewer.home, viewer.round_trip, now);
     if (!destination) return std::nullopt;
     sessions.release(session, now);
     moved_.Increment();

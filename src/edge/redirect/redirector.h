@@ -23,6 +23,13 @@
 
 namespace tidewave::edge {
 
+struct PlayingViewer {
+  SessionId session = 0;
+  std::string_view channel;
+  std::string_view home;  // The site where it began, if its token says.
+  Duration round_trip{};  // Needed only while this edge is overloaded.
+};
+
 class Redirector {
  public:
   Redirector(Scheduler& loop, Balancer& balancer, metrics::Registry& registry,
@@ -46,7 +53,7 @@ class Redirector {
 
   // For a media playlist: the redirect, if this session has been moved or must move now. Also tells
   // `sessions` how many could.
-  std::optional<http::Response> move(const http::Request& request, SessionId session,
+  std::optional<http::Response> move(const http::Request& request, const PlayingViewer& viewer,
                                      overload::SessionTable& sessions, Instant now);
 
   // None for a request that must stay, or has been redirected too often.

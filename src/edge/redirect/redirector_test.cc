@@ -31,7 +31,7 @@ class Redirecting : public testing::Test {
     const http::Request plain{.target = "/a.m3u8"};
     for (SessionId session = 1; session <= 4; ++session) {
       sessions.note({{{.session = session, .linger = 1min, .is_segment = true}}}, host_.now());
-      EXPECT_FALSE(redirector.move(session <= 2 ? plain : request, session, sessions, host_.now()));
+      EXPECT_FALSE(redirector.move(session <= 2 ? plain : request, {session}, sessions, host_.now()));
       world_.run_for(1s);
     }
     sessions.allow({}, host_.now());

@@ -126,7 +126,10 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
         return put_off(request, route, pending);
       if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
       if (route.resource == Resource::kPlaylist) {
-        if (auto moved = redirector_.move(request, pending.place_id(), context_.sessions, pending.arrived))
+        const PlayingViewer viewer{
+            pending.place_id(), route.channel, pending.where.site,
+            context_.actions.overloaded ? pending.responder.socket_counters().round_trip : 0s};
+        if (auto moved = redirector_.move(request, viewer, context_.sessions, pending.arrived))
           return context_.answer(pending, *std::move(moved));
       }
       if (route.resource == Resource::kSteering) return steer(request, pending);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "overload/routing/move_pace.h"
+
 namespace tidewave::overload {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr double kStep = 0.25;
 constexpr double kFirstStep = 40;
 // The viewers of a silent edge come with about 2 s left in their buffers. Their next segment needs the rest.
 constexpr Duration kTimeForHandshakes = 1500ms;
+// A viewer who is moved to another site may stay far from home for good, so a brief queue is borne.
+constexpr Duration kLagToShed = kRecent;
 // Newcomers get at most these shares. journal/admitted-share.md has the stalls that more would cost.
 constexpr double kProcessorShare = 0.8;
 constexpr double kLinkShare = 0.7;
@@ -212,7 +216,8 @@ double Controller::spare(const Situation& situation, Instant now) const {
   // Near its limit an edge would only pass them on again.
   const double measured = std::min(on_processor, places_in(link_.capacity(), bytes));
   const double stated = std::min(situation.max_viewers, descriptor_places(situation));
-  return std::max(0.0, std::min(kAdmissionShare * measured, kFullShare * stated) - situation.viewers);
+  const double places = std::min(kAdmissionShare * measured, kFullShare * stated) - situation.viewers;
+  return std::clamp(places, 0.0, processor_.handshakes_a_second() * to_seconds(kTimeToGreet));
 }
 
 void Controller::relieve(const Situation& situation, const Supply& processor, Decision& decision,
@@ -254,6 +259,11 @@ void Controller::relieve(const Situation& situation, const Supply& processor, De
   // A viewer who is moved must connect anew, which a crowd may not let it.
   const bool can_move = !was_just_lowered(situation, now) && !processor_.is_mobbed(now);
   decision.excess = std::max({0.0, viewers - situation.max_viewers, can_move ? plan.to_move : 0});
+  // A link's lag may be that of the viewers' own paths, so it must also be too small for them.
+  const Duration lag = std::max(processor.lag, shortfall > 0 ? link_.lag() : 0s);
+  // A processor that only just keeps up shows no lag, but its viewers' buffers never fill again.
+  const bool lasts = lag >= kLagToShed || (processor.has_queue && plan.short_for >= kReaction);
+  if (lasts && !processor_.is_mobbed(now)) decision.to_shed = plan.to_move;
 }
 
 void Controller::share_out(const Situation& situation, const Supply& processor, Decision& decision,

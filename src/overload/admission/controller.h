@@ -40,6 +40,7 @@ struct Decision {
   Allowance allowance;
   double spare = 0;         // Playing viewers that it could take over from other edges.
   double excess = 0;        // Viewers that must move.
+  double to_shed = 0;       // Viewers that must move, if need be to other sites.
   bool is_short = false;    // It cannot serve all of them for long.
   bool is_delayed = false;  // Its last few deliveries were late.
   bool strained = false;    // Moving is not enough: viewers will stall unless the site is lowered.

@@ -19,6 +19,8 @@ class Control : public testing::Test {
     Duration handshake{};  // There is one in each tick.
     double bytes_each = 5e5;
     double waiting = 0;  // For a core, as a part of `use`.
+    double guests = 0;   // In each tick, in place of that one.
+    double ungreeted = 0;
   };
 
   void run(Duration span, const Load& load) {
@@ -32,7 +34,9 @@ class Control : public testing::Test {
       totals_.awake += from_seconds(load.use * to_seconds(load.tick));
       totals_.waiting += from_seconds(load.waiting * to_seconds(load.tick));
       totals_.connecting += load.handshake;
-      ++totals_.accepted;
+      totals_.accepted +=
+          std::max(1.0, load.guests) + load.ungreeted - std::exchange(totals_.ungreeted, load.ungreeted);
+      usage.guests = usage.reconnections = load.guests;
       totals_.bytes_sent += usage.bytes;
       usage.totals = totals_;
       controller_.add(0, usage, now_);
@@ -83,6 +87,51 @@ TEST_F(Control, AQuietProcessorOffersNoMoreThanAnyCoreCarriesUnlessItsOperatorSa
   situation_.max_viewers = 4000;
   run(1s, {0, 0.001});
   EXPECT_DOUBLE_EQ(decision_.spare, 3800);
+}
+
+TEST_F(Control, OffersOnlyThePlacesWhoseHandshakesFitIntoThreeSeconds) {
+  situation_ = {.viewers = 2000};
+  run(10s, {.serves = 2000, .use = 0.2, .handshake = 100us, .bytes_each = 5e3});
+  EXPECT_GT(decision_.spare, 6000);
+  run(60s, {.serves = 2000, .use = 0.22, .handshake = 1ms, .bytes_each = 5e3});
+  EXPECT_NEAR(decision_.spare, 3 * 780, 50);
+  EXPECT_GT(decision_.allowance.places, 4900);
+}
+
+TEST_F(Control, GoesOnOfferingPlacesWhileItGreetsGuestsUntilTheyQueue) {
+  situation_ = {.viewers = 2000};
+  Load load{.serves = 2000, .use = 0.9, .handshake = 35ms, .bytes_each = 5e3, .guests = 35};
+  run(10s, load);
+  EXPECT_NEAR(decision_.spare, 3 * 800, 50);
+  load.ungreeted = 500;
+  run(kTick, load);
+  EXPECT_EQ(decision_.spare, 0);
+}
+
+TEST_F(Control, AnEdgeThatIsFullOfRequestsShedsViewersOnceItsQueueLasts) {
+  situation_ = {.viewers = 4000};
+  run(10s, {.serves = 4000, .use = 0.5, .bytes_each = 5e3});
+  run(300ms, {.serves = 2600, .has_queue = true, .bytes_each = 5e3});
+  EXPECT_EQ(decision_.to_shed, 0);
+  run(1s, {.serves = 2600, .has_queue = true, .bytes_each = 5e3});
+  EXPECT_NEAR(decision_.to_shed, 4000 - 0.85 * 2600, 100);
+  EXPECT_FALSE(decision_.concerns_the_origins());
+}
+
+TEST_F(Control, SoDoesOneThatOnlyJustKeepsUpAfterThreeSeconds) {
+  situation_ = {.viewers = 4000};
+  run(10s, {.serves = 4000, .bytes_each = 5e3});
+  run(2s, {.serves = 4000, .has_queue = true, .bytes_each = 5e3});
+  EXPECT_EQ(decision_.to_shed, 0);
+  run(2s, {.serves = 4000, .has_queue = true, .bytes_each = 5e3});
+  EXPECT_NEAR(decision_.to_shed, 0.15 * 4000, 50);
+}
+
+TEST_F(Control, ShedsNobodyToOtherSitesForItsMaxViewers) {
+  situation_ = {.viewers = 400, .max_viewers = 100};
+  run(10s, {400, 0.1});
+  EXPECT_EQ(decision_.excess, 300);
+  EXPECT_EQ(decision_.to_shed, 0);
 }
 
 TEST_F(Control, MovesHaveFailedOnceThoseWhoAskedHaveStayed) {

@@ -24,18 +24,21 @@ void Processor::add(std::size_t index, const Usage& usage, Instant now) {
   // While the stops go on, so does the quota.
   if (was_stopped && loop.waits.is_on() && now < capped_at_ + kCooldown) capped_at_ = now;
 
-  const double accepted = usage.totals.accepted - before.accepted;
+  const double accepted =
+      std::max(0.0, usage.totals.accepted - usage.totals.ungreeted - (before.accepted - before.ungreeted));
   const double connecting = std::min(busy, to_seconds(usage.totals.connecting - before.connecting));
-  const double for_newcomers =
-      was_held_up ? 0 : connecting * (1 - std::min(1.0, ratio(usage.reconnections, accepted)));
+  const double returns = std::max(0.0, usage.reconnections - usage.guests);
+  const double for_arrivals = was_held_up ? 0 : connecting * (1 - std::min(1.0, ratio(returns, accepted)));
   const double work =
       work_of({usage.totals.bytes_sent - before.bytes_sent, usage.requests + usage.excess_requests});
 
   const double keep = fading(usage.elapsed, kLoadWindow);
   loop.seconds = keep * loop.seconds + elapsed;
   loop.busy = keep * loop.busy + busy;
-  loop.connecting = keep * loop.connecting + for_newcomers;
+  loop.connecting = keep * loop.connecting + for_arrivals;
   loop.work = keep * loop.work + work;
+  loop.accepted = keep * loop.accepted + accepted;
+  loop.guests = keep * loop.guests + usage.guests;
   loop.connecting_share = std::lerp(std::min(1.0, ratio(connecting, awake)), loop.connecting_share, keep);
   loop.stopped = std::lerp(was_stopped ? 1.0 : 0.0, loop.stopped, fading(usage.elapsed, kTrendWindow));
 
@@ -43,7 +46,7 @@ void Processor::add(std::size_t index, const Usage& usage, Instant now) {
   handshakes_ = kept * handshakes_ + accepted;
   handshake_seconds_ = kept * handshake_seconds_ + connecting;
 
-  const double serving = std::max(busy, use(loop) * elapsed) - for_newcomers;
+  const double serving = std::max(busy, use(loop) * elapsed) - for_arrivals;
   // The debt is only inferred from the mean demand, and viewers can ask in bursts. So it goes as soon as the
   // loop finds nothing to do for them, or has time to spare and keeps nobody waiting.
   const double played = ratio(work, work_of(cost_ * viewers_) / count());
@@ -64,6 +67,10 @@ double Processor::use(const Loop& loop) const {
   const double own = ratio(loop.busy, loop.seconds);
   return std::max({own, std::min(own + (1 - own) * vitals_.interrupts, vitals_.cores_busy), vitals_.quota,
                    std::min(1.0, 2 * loop.stopped)});
+}
+
+double Processor::greeting_guests(const Loop& loop) {
+  return ratio(loop.connecting, loop.seconds) * std::min(1.0, ratio(loop.guests, loop.accepted));
 }
 
 double Processor::work_rate(std::size_t index) const {
@@ -162,8 +169,22 @@ Supply Processor::supply() const {
 double Processor::capacity_for_moves(Instant now) const {
   if (is_mobbed(now) || now < full_at_ + kReaction) return 0;
   double connecting = 0;
-  for (const Loop& loop : loops_) connecting = std::max(connecting, ratio(loop.connecting, loop.seconds));
+  for (const Loop& loop : loops_)
+    connecting = std::max(connecting, ratio(loop.connecting, loop.seconds) - greeting_guests(loop));
   return std::min(capacity_, (1 - connecting) * steady_);
+}
+
+double Processor::handshakes_a_second() const {
+  if (handshakes_ < kFewestVotes || handshake_seconds_ == 0) return kUnlimited;
+  double least_free = 1;
+  double waiting = 0;
+  for (const Loop& loop : loops_) {
+    least_free = std::min(least_free, 1 - use(loop) + greeting_guests(loop));
+    waiting += loop.totals.ungreeted;
+  }
+  // Those who wait already are to be in within kLoadWindow.
+  return std::max(
+      0.0, least_free * count() * handshakes_ / handshake_seconds_ - waiting / to_seconds(kLoadWindow));
 }
 
 Duration Processor::handshake_cost() const {

@@ -45,6 +45,8 @@ class Processor {
   double capacity_for_moves(Instant now) const;
   // A new connection costs as much as serving a viewer for this long.
   Duration handshake_cost() const;
+  // How many guests could connect in the time that its viewers and newcomers leave.
+  double handshakes_a_second() const;
   // A crowd connects faster than it can be sent away.
   bool is_mobbed(Instant now) const { return now < mobbed_at_ + kSettling; }
   // The most work that this loop can do in a second.
@@ -66,11 +68,13 @@ class Processor {
   };
 
   struct Loop {
-    // Sums that fade with kLoadWindow. All but the last are seconds.
+    // Sums that fade with kLoadWindow. The first three are seconds.
     double seconds = 0;
     double busy = 0;
-    double connecting = 0;  // For newcomers, who get only spare time.
+    double connecting = 0;  // For newcomers and guests, who get only spare time and connect only once.
     double work = 0;
+    double accepted = 0;
+    double guests = 0;
 
     double stopped = 0;           // The share of the time in late ticks, over kTrendWindow.
     double connecting_share = 0;  // Of the time awake, for anybody.
@@ -83,6 +87,8 @@ class Processor {
   };
 
   double use(const Loop& loop) const;
+  // The share of its time that goes on guests' connections.
+  static double greeting_guests(const Loop& loop);
   double viewers_served(const Load& cost) const;
   bool has_queue(const Loop& loop) const { return loop.waits.is_on() && use(loop) >= kBusyShare; }
   double count() const { return static_cast<double>(loops_.size()); }

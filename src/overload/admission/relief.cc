@@ -34,7 +34,7 @@ Relief::Plan Relief::plan(const Audience& audience, double capacity, Instant now
     to_move_ = audience.viewers - kAdmissionShare * capacity;
     follow_moves(audience.viewers, now);
   }
-  return {to_move_, usable_room(audience, now)};
+  return {to_move_, usable_room(audience, now), now - short_since_.value_or(now)};
 }
 
 // Moves can fail for reasons that only trying shows: viewers reload and stay. Time alone shows nothing once

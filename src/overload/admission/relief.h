@@ -19,6 +19,7 @@ class Relief {
   struct Plan {
     double to_move = 0;
     double room = 0;  // How many viewers moves can be counted on to take away.
+    Duration short_for{};
   };
 
   // Each playlist request was a chance to move somebody.

@@ -134,8 +134,9 @@ void SessionTable::learn(double& share, bool played) {
   share = std::lerp(share, played ? 1.0 : 0.0, 1 / kFewestVotes);
 }
 
-void SessionTable::note(std::span<const SessionActivity> activities, Instant now) {
+std::size_t SessionTable::note(std::span<const SessionActivity> activities, Instant now) {
   const std::lock_guard lock(mutex_);
+  std::size_t guests = 0;
   for (const SessionActivity& activity : activities) {
     const Instant leaves = now + activity.linger;
     if (activity.is_segment) {
@@ -147,6 +148,7 @@ void SessionTable::note(std::span<const SessionActivity> activities, Instant now
       }
       viewer->second = {leaves, activity.channel, activity.live_end, viewer->second.can_move};
       const auto booking = is_new ? bookings_.find(activity.session) : bookings_.end();
+      guests += is_new && booking == bookings_.end() ? 1 : 0;
       if (booking == bookings_.end()) continue;
       learn(likely_to_play_, true);
       if (booking->second.was_redirected) learn(redirected_that_play_, true);
@@ -159,6 +161,7 @@ void SessionTable::note(std::span<const SessionActivity> activities, Instant now
       booking->second.has_playlist = true;
     }
   }
+  return guests;
 }
 
 void SessionTable::leave(SessionId session) {

@@ -65,7 +65,8 @@ class SessionTable {
   Duration refuse(Instant now);
   // Whether a newcomer who was refused may still be staying away.
   bool refuses(Instant now) const;
-  void note(std::span<const SessionActivity> activities, Instant now);
+  // Gives how many of them are guests: they play here from now on, and began elsewhere.
+  std::size_t note(std::span<const SessionActivity> activities, Instant now);
   // Both free the session's place at once. After the first, its next segment here takes one again. The second
   // is for one that was sent to another edge, whose player may still fetch a last segment here.
   void leave(SessionId session);

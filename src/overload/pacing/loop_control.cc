@@ -189,7 +189,7 @@ void LoopControl::let_go(const Reply& reply) {
 }
 
 void LoopControl::flush_activity(Instant now) {
-  if (!activities_.empty()) sessions_.note(activities_, now);
+  if (!activities_.empty()) usage_.guests += static_cast<double>(sessions_.note(activities_, now));
   activities_.clear();
 }
 

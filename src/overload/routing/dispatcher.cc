@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/digest.h"
+#include "overload/routing/move_pace.h"
 
 namespace tidewave::overload {
 namespace {
@@ -16,7 +17,6 @@ constexpr Duration kLongWait = 1s;
 // As a timeout: it takes no turn, and asks again after kShortWait.
 constexpr Duration kWithoutTurn = Duration::max();
 constexpr double kPlacesOfEdgeWithRoom = 30;
-constexpr Duration kOldestForMoves = 1200ms;
 
 // Steps of the golden ratio cover [0, 1) more evenly than random numbers do. So edges fill in step, and the
 // last free places are found in one hop.
@@ -126,7 +126,8 @@ void Dispatcher::Site::take_over(const Site& before) {
   next.hosts.clear();
   for (const Host& host : before.hosts) {
     const auto same = std::ranges::lower_bound(next.named, host.target.id, {}, &Target::id);
-    if (same != next.named.end() && same->id == host.target.id) next.hosts.push_back({*same, host.spare});
+    if (same != next.named.end() && same->id == host.target.id)
+      next.hosts.push_back({*same, host.spare, host.is_leaving});
   }
   *this = std::move(next);
 }
@@ -221,7 +222,7 @@ void Dispatcher::apply_places(std::uint64_t random) {
     if (!site.listing->settings.exclusive) open_sites_.push_back(&site);
     totals_ = {totals_.sites + 1, totals_.edges + told.edges.size(), totals_.free + told.free};
   }
-  moves_.resize(for_viewers_.total(), 0, now);
+  moves_.resize(moves_a_second(for_viewers_.total(), senders_in_site_), 0, now);
 }
 
 // Newcomers are sent at the full rate, and yet hardly any arrive: then they are no players, and need no
@@ -271,16 +272,19 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
     const bool is_named = target != site.named.end() && target->id == edge.id;
     if (is_named || by_site_name) site.vacant.add(edge.vacancy());
     if (!is_named) continue;
-    site.hosts.push_back({*target, static_cast<double>(edge.spare)});
+    site.hosts.push_back({*target, static_cast<double>(edge.spare), edge.is_leaving.has_value()});
     site.for_newcomers.add({target->listing, target->id, &edge}, edge.free);
     site.for_the_patient.add({target->listing, target->id, &edge}, edge.vacant);
     if (&site != own_site_) continue;
     site.alive.push_back(*target);
     for_viewers_.add(*target, edge.spare);
   }
-  // When half of a site is short, the rest is about to be, and moves would only add connections.
-  const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
-  if (&site == own_site_) half_is_short_ = short_of_room > 1 && 2 * short_of_room >= places.edges.size();
+  if (&site == own_site_) {
+    const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
+    const bool half_is_short = short_of_room > 1 && 2 * short_of_room >= places.edges.size();
+    half_short_since_ = half_is_short ? std::optional(half_short_since_.value_or(updated_at_)) : std::nullopt;
+    senders_in_site_ = places.redirecting;
+  }
   site.late = 2 * late > places.edges.size();
   site.free = by_site_name ? static_cast<double>(places.free) : site.for_newcomers.total();
 }
@@ -426,42 +430,11 @@ Choice Dispatcher::wait_without_turn(Site& site, const Newcomer& newcomer, Insta
   return {.wait = kShortWait, .is_turn = false};
 }
 
-std::optional<Destination> Dispatcher::place_viewer(const Constraints& constraints, Instant now,
-                                                    bool is_over_max_viewers) {
-  const std::lock_guard lock(mutex_);
-  // A playing viewer is not staked on old figures, as the edge may have died since.
-  if (now - updated_at_ > kOldestForMoves) return std::nullopt;
-  if (half_is_short_ && !is_over_max_viewers) return std::nullopt;
-  const Target* target = for_viewers_.pick(constraints);
-  if (target == nullptr || !moves_.take(0s, now)) return std::nullopt;
-  return destination(*own_site_, target);
-}
-
-bool Dispatcher::allows_any_move(const Constraints& constraints) const {
-  const std::lock_guard lock(mutex_);
-  const auto is_allowed = [&](const Target& to) { return constraints.allow(*to.listing, to.id); };
-  return own_site_ != nullptr && std::ranges::any_of(own_site_->named, is_allowed);
-}
-
-std::optional<Destination> Dispatcher::find(EdgeId id, const Constraints& constraints) const {
-  const std::lock_guard lock(mutex_);
-  if (own_site_ == nullptr) return std::nullopt;
-  const auto target = std::ranges::lower_bound(own_site_->alive, id, {}, &Target::id);
-  if (target == own_site_->alive.end() || target->id != id || !constraints.allow(*target->listing, id))
-    return std::nullopt;
-  return destination(*own_site_, &*target);
-}
-
 Destination Dispatcher::destination(const Site& site, const Target* target) const {
   return {{directory_, site.listing},
           target != nullptr ? target->listing : nullptr,
           target != nullptr ? target->id : 0,
           site.name};
-}
-
-std::size_t Dispatcher::room_in_site() const {
-  const std::lock_guard lock(mutex_);
-  return half_is_short_ ? 0 : static_cast<std::size_t>(for_viewers_.total());
 }
 
 Dispatcher::Totals Dispatcher::totals() const {

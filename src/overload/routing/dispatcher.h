@@ -94,12 +94,18 @@ class Dispatcher {
   void update(Places places, std::uint64_t random, Instant now);
 
   Choice place_newcomer(const Newcomer& newcomer, Instant now);
-  // Another edge of this one's site. None while half of the site is short, unless this edge is over its
-  // max_viewers: that is a count, and says nothing about what the other edges are about to measure.
+  // Another edge of this one's site. None just after half of the site has fallen short, unless this edge is
+  // over its max_viewers: that is a count, and says nothing about what the other edges are about to measure.
   std::optional<Destination> place_viewer(const Constraints& constraints, Instant now,
                                           bool is_over_max_viewers = false);
   // That edge of this one's site, if it is still alive.
   std::optional<Destination> find(EdgeId id, const Constraints& constraints) const;
+
+  // Another site with spare places, among those that could be the session's backups. This region's come
+  // first. `home` is where the session began, if that is known.
+  std::optional<Destination> place_guest(const Guest& guest, std::string_view home, Instant now);
+  // For a session that was placed at that edge of another site: the same, or if that is gone another there.
+  std::optional<Destination> find_guest(std::string_view site, EdgeId id, const Guest& guest) const;
 
   // Sites that could take over a session of this edge, drawn by their spare places. They are in other
   // regions than this site and than each other, as far as the fleet allows. One that seems down
@@ -195,6 +201,7 @@ class Dispatcher {
   struct Host {
     Target target;
     double spare = 0;
+    bool is_leaving = false;
   };
   struct Site {
     std::string_view name;
@@ -224,6 +231,7 @@ class Dispatcher {
     double weight = 0;  // In the draw that is under way.
     bool late = false;
     Budget budget;
+    Budget moves;                         // Of playing viewers, from another site.
     Budget turns;                         // For those who have waited, in case the room has shrunk meanwhile.
     double boost = 1;                     // Redirects for each one that is followed.
     std::optional<Instant> queued_since;  // While newcomers have to wait for their turn.
@@ -237,6 +245,16 @@ class Dispatcher {
     bool has(EdgeId edge) const;
     // Its newcomers go to its `overflow` or nowhere.
     bool is_confined() const { return overflow && (overflow->empty() || listing->settings.overflow_only); }
+  };
+  // Those of some sites that newcomers of a guest's channel are sent to, if it has `max_sites`.
+  class ChannelsSites {
+   public:
+    ChannelsSites(std::vector<const Site*>& sites, const Guest& guest);  // Reorders them.
+    bool contain(const Site& site) const { return rank(channel_, site.hash) <= last_rank_; }
+
+   private:
+    std::uint64_t channel_ = 0;
+    std::uint64_t last_rank_ = ~std::uint64_t{0};
   };
   using SiteList = boost::container::small_vector<Site*, 8>;
   // Says whether one of these sites has taken the newcomer.
@@ -258,9 +276,17 @@ class Dispatcher {
   bool own_sites_of(const Whereabouts& viewer, std::vector<const Site*>& sites) const;
   AreaVacancy vacancy_open_to(const Whereabouts& viewer) const;
   const Site* site_named(std::string_view name) const;
+  // Among several, each has the highest score in proportion to its weight.
+  static double score(double weight, std::uint64_t lot, std::uint64_t candidate);
+  // One of its edges, drawn by their spare places and so many more.
+  std::optional<Destination> draw_host(const Site& site, const Guest& guest, double more) const;
   std::optional<Destination> entrance(const Site& site, const Guest& guest) const;
+  std::vector<const Site*> possible_hosts(const Site* home, const Guest& guest,
+                                          const Whereabouts& viewer) const;
+  std::optional<Destination> entrance_for_move(const Site& site, const Guest& guest) const;
   std::vector<Destination> hosts_other_than(const Site* home, const Guest& guest, const Whereabouts& viewer,
                                             std::size_t count) const;
+  bool may_all_fall_short() const;
   void apply_places(std::uint64_t random);
   static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);
@@ -298,7 +324,8 @@ class Dispatcher {
   Vacancy vacant_in_open_sites_;  // This node's share.
   double cursor_ = 0;
   WeightedEdges for_viewers_;
-  bool half_is_short_ = false;  // Of its own site.
+  std::optional<Instant> half_short_since_;  // Of its own site.
+  double senders_in_site_ = 0;
   Budget moves_;
 };
 

@@ -15,13 +15,21 @@ namespace {
 constexpr double kCalledHome = 0.08;
 constexpr Duration kCallsKeptFor = 2s;
 
-// Among several, each has the highest score in proportion to its weight.
-double score(double weight, std::uint64_t lot, std::uint64_t candidate) {
+}  // namespace
+
+double Dispatcher::score(double weight, std::uint64_t lot, std::uint64_t candidate) {
   const double uniform = std::ldexp(static_cast<double>(rank(lot, candidate) >> 12) + 0.5, -52);
   return -weight / std::log(uniform);
 }
 
-}  // namespace
+Dispatcher::ChannelsSites::ChannelsSites(std::vector<const Site*>& sites, const Guest& guest) {
+  if (guest.max_sites == 0 || guest.max_sites >= sites.size()) return;
+  channel_ = Digest::of(guest.channel).prefix();
+  const auto rank_of = [&](const Site* site) { return rank(channel_, site->hash); };
+  const auto last = sites.begin() + static_cast<std::ptrdiff_t>(guest.max_sites) - 1;
+  std::ranges::nth_element(sites, last, {}, rank_of);
+  last_rank_ = rank_of(*last);
+}
 
 Whereabouts Dispatcher::claims_on(const Guest& guest) const {
   return guest.address && has_exclusive_sites_ ? locate(*guest.address, &Locator::claims_on) : Whereabouts();
@@ -30,10 +38,14 @@ Whereabouts Dispatcher::claims_on(const Guest& guest) const {
 // A site's name outlives each of its edges.
 std::optional<Destination> Dispatcher::entrance(const Site& site, const Guest& guest) const {
   if (can_go_by_name(site, guest.constraints)) return destination(site, nullptr);
+  return draw_host(site, guest, 1);
+}
+
+std::optional<Destination> Dispatcher::draw_host(const Site& site, const Guest& guest, double more) const {
   const Host* best = nullptr;
   double best_score = 0;
   for (const Host& host : site.hosts) {
-    const double own = score(host.spare + 1, guest.lot, host.target.id);
+    const double own = score(host.spare + more, guest.lot, host.target.id);
     if (own <= best_score || !guest.constraints.allow(*host.target.listing, host.target.id)) continue;
     best = &host;
     best_score = own;
@@ -41,8 +53,8 @@ std::optional<Destination> Dispatcher::entrance(const Site& site, const Guest& g
   return best == nullptr ? std::nullopt : std::optional(destination(site, &best->target));
 }
 
-std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Guest& guest,
-                                                      const Whereabouts& viewer, std::size_t count) const {
+std::vector<const Dispatcher::Site*> Dispatcher::possible_hosts(const Site* home, const Guest& guest,
+                                                                const Whereabouts& viewer) const {
   std::vector<const Site*> sites;
   if (home != nullptr && home->overflow) {
     sites.assign(home->overflow->begin(), home->overflow->end());
@@ -56,19 +68,16 @@ std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Gu
     return site == home || site->alive_at == Instant::min() ||
            !(is_checked_later || site->is_open_to(viewer));
   });
+  return sites;
+}
+
+std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Guest& guest,
+                                                      const Whereabouts& viewer, std::size_t count) const {
+  std::vector<const Site*> sites = possible_hosts(home, guest, viewer);
   std::vector<std::string_view> regions;  // That the session already relies on.
   if (home != nullptr) regions.push_back(home->listing->settings.region);
 
-  // Those that newcomers of a channel with `max_sites` are sent to.
-  const std::uint64_t channel = guest.max_sites == 0 ? 0 : Digest::of(guest.channel).prefix();
-  const auto rank_of = [&](const Site* site) { return rank(channel, site->hash); };
-  std::uint64_t last_rank = ~std::uint64_t{0};
-  if (guest.max_sites != 0 && guest.max_sites < sites.size()) {
-    const auto last = sites.begin() + static_cast<std::ptrdiff_t>(guest.max_sites) - 1;
-    std::ranges::nth_element(sites, last, {}, rank_of);
-    last_rank = rank_of(*last);
-  }
-
+  const ChannelsSites channels_sites(sites, guest);
   std::vector<std::pair<const Site*, double>> drawn;
   drawn.reserve(sites.size());
   // Sites that are all full are drawn by their size.
@@ -83,7 +92,7 @@ std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Gu
       const std::string& region = one.first->listing->settings.region;
       const bool is_abroad = home == nullptr || region != regions.front();
       return std::tuple(needs_one_abroad && is_abroad, one.first->is_alive, is_abroad,
-                        rank_of(one.first) <= last_rank, std::ranges::count(regions, region) == 0,
+                        channels_sites.contain(*one.first), std::ranges::count(regions, region) == 0,
                         one.second);
     });
     if (auto host = entrance(*best->first, guest)) {

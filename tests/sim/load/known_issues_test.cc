@@ -157,7 +157,8 @@ TEST(CasesWithoutAnAllowance, HoldOnEverySeed) {
   const Names names{"delay-most-plays-on",  "narrow-site-link",    "ramp-link",
                     "halve-edge-link",      "halve-for-good-link", "halve-some-lowerable",
                     "cold-crowd-processor", "slow-readers",        "calm",
-                    "halving-is-noticed",   "halve-edge-quota"};
+                    "halving-is-noticed",   "halve-edge-quota",    "far-slow-machine",
+                    "far-delay-most"};
   EXPECT_KNOWN_ISSUE("rare-overload-misses", misses_of_each(names), Each(Never()), Each(AsRecorded()));
 }
 
@@ -195,6 +196,10 @@ TEST(NobodyStalls, WhenAnEdgeOfAFullSiteHangs) {
 
 TEST(NobodyStalls, WhenABackupSiteGetsMoreViewersThanItCarries) {
   EXPECT_KNOWN_ISSUE("too-many-guests", stalls("too-many-guests"), Never(), AsRecorded());
+}
+
+TEST(NobodyStalls, WhenThatSiteCanPassThemOn) {
+  EXPECT_KNOWN_ISSUE("too-many-guests", stalls("far-too-many-guests"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenTheirPlayersCannotBeLowered) {

@@ -119,6 +119,18 @@ const std::map<std::string_view, Counts> kRecorded{
     {"rated-halve-full", {200, 0, 0, 200, 0}},
     {"rated-lose-edge", {200, 1, 1, 1, 3}},
     {"rated-greedy-token", {200, 0, 0, 0, 0}},
+    {"far-delay-all-less", {200, 0, 0, 34, 0}},
+    {"far-brief-slowdown", {200, 0, 0, 0, 0}},
+    {"far-slow-machine", {200, 1, 1, 0, 1}},
+    {"far-too-small", {200, 0, 200, 0, 95040}},
+    {"far-halve-quota", {200, 0, 0, 0, 0}},
+    {"far-halve-processor", {200, 0, 0, 200, 0}},
+    {"far-unlowerable", {200, 0, 0, 200, 0}},
+    {"far-three-quarters", {200, 0, 0, 200, 0}},
+    {"far-too-many-guests", {200, 6, 6, 200, 94}},
+    {"far-delay-most", {200, 1, 1, 22, 1}},
+    {"far-delay-all", {200, 0, 0, 85, 0}},
+    {"far-throttled", {200, 0, 0, 2, 0}},
 };
 
 }  // namespace

@@ -23,6 +23,7 @@ class Processor {
   // Gives false if the listen queue is full. A connection that is not `wanted` any more costs little.
   bool connect(bool is_newcomer, std::function<bool()> wanted, Task task);
   std::size_t ready() const { return ready_.size(); }
+  std::size_t ungreeted() const { return newcomers_.size(); }
 
   double speed = 1;  // Half beside a process that spins.
   double quota = 1;  // Of each 100 ms. The process is stopped for the rest.
