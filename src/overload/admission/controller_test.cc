@@ -108,6 +108,18 @@ TEST_F(Control, GoesOnOfferingPlacesWhileItGreetsGuestsUntilTheyQueue) {
   EXPECT_EQ(decision_.spare, 0);
 }
 
+TEST_F(Control, OffersPlacesAgainSoonAfterAQueueThatGuestsMade) {
+  situation_ = {.viewers = 2000};
+  Load load{.serves = 2000, .use = 0.9, .handshake = 35ms, .bytes_each = 5e3, .guests = 35};
+  run(10s, load);
+  load.has_queue = true;
+  run(500ms, load);
+  EXPECT_EQ(decision_.spare, 0);
+  load.has_queue = false;
+  run(500ms, load);
+  EXPECT_GT(decision_.spare, 2000);
+}
+
 TEST_F(Control, AnEdgeThatIsFullOfRequestsShedsViewersOnceItsQueueLasts) {
   situation_ = {.viewers = 4000};
   run(10s, {.serves = 4000, .use = 0.5, .bytes_each = 5e3});

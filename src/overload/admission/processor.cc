@@ -102,6 +102,7 @@ void Processor::update(const Vitals& vitals, double viewers, const Load& cost, c
   const double measured = viewers_served(full_cost);
   bool is_full = false;
   bool any_queue = false;
+  bool greets_guests = false;
   for (const Loop& loop : loops_) {
     // A rush of joins fills a loop for a moment, and says nothing of its limit unless the loop is stopped.
     const bool is_busy = use(loop) >= kFullShare || has_queue(loop);
@@ -109,10 +110,13 @@ void Processor::update(const Vitals& vitals, double viewers, const Load& cost, c
     is_full |= is_busy && (is_stopped || viewers >= kAdmissionShare * measured);
     if (is_busy && is_stopped) capped_at_ = now;
     any_queue |= has_queue(loop);
+    greets_guests |= greeting_guests(loop) > 1 - kBusyShare;
     if (newcomers_queue && use(loop) >= kAdmissionShare && loop.connecting_share > 0.25) mobbed_at_ = now;
   }
-  // A small edge that only waits for its core, and keeps up, is not full.
-  if (any_queue || (is_full && viewers >= fewest)) full_at_ = now;
+  // A small edge that only waits for its core, and keeps up, is not full. Nor for long is one that guests'
+  // handshakes have filled, and those who send them cannot afford a pause.
+  if (any_queue || (is_full && viewers >= fewest))
+    full_until_ = std::max(full_until_, now + (greets_guests ? kRecent : kReaction));
   const double least =
       any_queue || 2 * viewers > fewest ? 0 : fewest * (1 - std::max(vitals.quota, vitals.interrupts));
 
@@ -167,7 +171,7 @@ Supply Processor::supply() const {
 // A viewer who is moved to a loop with a queue may wait too long for its handshake. Nor is the time that
 // newcomers take spare: the server gives them a step of every round.
 double Processor::capacity_for_moves(Instant now) const {
-  if (is_mobbed(now) || now < full_at_ + kReaction) return 0;
+  if (is_mobbed(now) || now < full_until_) return 0;
   double connecting = 0;
   for (const Loop& loop : loops_)
     connecting = std::max(connecting, ratio(loop.connecting, loop.seconds) - greeting_guests(loop));

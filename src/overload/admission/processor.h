@@ -103,7 +103,7 @@ class Processor {
   double handshakes_ = 0;  // These two fade with each further handshake.
   double handshake_seconds_ = 0;
   Instant updated_at_;
-  Instant full_at_ = Instant::min();
+  Instant full_until_ = Instant::min();
   Instant capped_at_ = Instant::min();  // By a quota that cannot be read.
   Instant mobbed_at_ = Instant::min();
 };
