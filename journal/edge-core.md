@@ -1,7 +1,7 @@
 # An edge core, again: 2.5 times nginx
 
 **The problem.** At b94c155a the direct transport admitted 2.12 times what nginx carries, with one round of 1.58, and the default 1.29. The aims were 2.5 with no round under 2, and 1.5.
-**Direct now has 2.52, and its worst round 2.26. The default has 1.39, which misses its aim.** Both figures need ipsec-mb 2.0 on their processor, and Debian 12 lacks that.
+**Direct now has 2.52, and its worst round 2.26. The default has 1.39, which misses its aim.** Both figures need ipsec-mb 2.0 on their processor, and Debian 12 lacks that. The image carries it.
 
 ## The climbs
 
@@ -65,6 +65,14 @@ Viewers per core on the shared Zen 4, in alternated rounds. Rows on the path hav
 | That with one loop, over HTTP/2 | 22,472; 22,306 | 20,915; 24,012 | | | 25,458; 25,974 |
 
 **The bug fixes since 0.5.0 cost nothing that shows,** in HTTP/2 or with several loops. The sessions' accounts that all loops share take 1.5% of the time outside the kernel, their lock included. More than three loops were not tried.
+
+**HTTP/2 with small segments is the one case behind nginx, at 0.87, and stays so.** It costs 26 µs a tick more than HTTP/1.1: nghttp2 about 8, swapping its memory 3.5, and the rest is spread thin. In pairs side by side:
+
+| Tried | Viewers per core | |
+|---|---|---|
+| Finding a session's zeros with `memcmp`, and prefetching the next one's memory | +9, +4, −8% | Not taken |
+| A larger cache of free blocks in `malloc` | 0% | Not taken |
+| The heap in huge pages (`glibc.malloc.hugetlb=1`) | +6, +4% | That is the host's choice, and this one gives them only on request |
 
 ## What stands in the way
 

@@ -36,4 +36,4 @@ In the model of `transfer_test.cc`, on 30 links from 10 to 400 Mbit/s and 3 to 1
 ## Across a restart
 
 The broker and the XDP program outlive `tidewave restart`. The table comes as a third descriptor, which an edge of 0.5.0 has no room for, so the kernel closes it. From the broker of 0.5.0 none comes, and nothing is dropped.
-So the broker's version did not have to rise, which would have cost such an edge its direct transport.
+So the broker's version did not have to rise, which would have cost such an edge its direct transport. A real edge was restarted from 0.5.0 to this and back, and sent directly each time.

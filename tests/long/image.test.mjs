@@ -35,5 +35,7 @@ test(
     const needed = [...dynamic.matchAll(/\(NEEDED\).*\[(.*)\]/g)].map(([, name]) => name);
     assert.ok(needed.includes("libssl.so.3"));
     for (const name of needed) assert.ok(libraries.includes(`/${name}\n`), name);
+    assert.equal(libraries.includes("/libIPSec_MB.so.2\n"), process.arch === "x64");
+    assert.match(await readFile(operator.path("bundle/rootfs/etc/debian_version"), "utf8"), /^12\./);
   },
 );
