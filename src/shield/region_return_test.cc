@@ -121,6 +121,85 @@ TEST_F(StartingEdges, AreFreshAtOnceAndTakeTenSecondsOverTheirGreetings) {
   EXPECT_EQ(shields_per_edge(kGreetingPath), 15);
 }
 
+TEST_F(StartingEdges, TryOneOtherShieldWhileTheirOwnAreBusyWithHandshakes) {
+  for (Tree::ShieldNode& shield : tree.shields) {
+    for (Tree::EdgeNode& edge : tree.edges) tree.world.link(shield.host, edge.host).delay += 350ms;
+  }
+  EXPECT_TRUE(tree.world.run_until([&] { return are_edges_fresh(tree); }, 400ms));
+  tree.world.run_for(1s);
+  EXPECT_EQ(shields_per_edge(kRefreshPath), 3);
+}
+
+class AnEdgeOfAReturningRegion : public testing::Test {
+ protected:
+  AnEdgeOfAReturningRegion() {
+    tree.world.run_for(2s);
+    tree.world.on_request = [this](const sim::Host& from, const sim::Host& to, const http::Request& request) {
+      if (&from == &edge.host && request.path() == kRefreshPath) probed.insert(to.name());
+    };
+    own = probed_within(1s);
+  }
+
+  std::set<std::string> probed_within(Duration span) {
+    probed.clear();
+    tree.world.run_for(span);
+    return probed;
+  }
+  bool is_near(const std::string& shield) { return tree.region_of[shield] == "region-0"; }
+
+  Tree tree{1, 39, 1, 1, false, 3};
+  Tree::EdgeNode& edge = tree.edges[0];
+  std::set<std::string> probed;
+  std::set<std::string> own;
+};
+
+TEST_F(AnEdgeOfAReturningRegion, IsFreshThroughOneFarShieldUntilItsOwnAreReady) {
+  const auto cut_off_own_region = [&](int cut) {
+    for (Tree::ShieldNode& shield : tree.shields) {
+      if (!is_near(shield.host.name())) continue;
+      for (Parent& origin : tree.origins) tree.world.link(shield.host, origin.host).cut = cut;
+      if (cut > 0) tree.restart(shield);
+    }
+  };
+  cut_off_own_region(1);
+  tree.restart(edge);
+  probed_within(75ms);  // One round trip between regions.
+  EXPECT_TRUE(are_edges_fresh(tree));
+  tree.world.run_for(425ms);
+  EXPECT_EQ(probed.size(), 3);
+
+  cut_off_own_region(0);
+  tree.world.run_for(4s);
+  EXPECT_EQ(probed_within(1s), own);
+}
+
+TEST_F(AnEdgeOfAReturningRegion, LeavesTheFarShieldIfOnlyItsOwnTwoAreDown) {
+  for (const std::string& shield : own) tree.world.find_host(shield)->kill();
+  tree.restart(edge);
+  tree.world.run_for(4s);
+  const std::set<std::string> followed = probed_within(1s);
+  EXPECT_EQ(followed.size(), 2);
+  for (const std::string& shield : followed) EXPECT_TRUE(is_near(shield)) << shield;
+}
+
+TEST(AnEdgeThatStartedBehindItsRelays, AsksNoFarShieldWhenItStepsInLater) {
+  Tree tree(1, 12, 9, 1, true, 3);
+  Tree::EdgeNode& member = tree.ranked_edge(2);
+  tree.restart(member);
+  tree.world.run_for(5s);
+  std::set<std::string> regions;
+  tree.world.on_request = [&](const sim::Host& from, const sim::Host& to, const http::Request& request) {
+    if (&from == &member.host && to.name().starts_with("shield") && request.path() == kRefreshPath)
+      regions.insert(tree.region_of[to.name()]);
+  };
+  for (Tree::ShieldNode& shield : tree.shields) tree.world.link(shield.host, member.host).delay = 100ms;
+  for (Tree::EdgeNode& edge : tree.edges) {
+    if (&edge != &member) edge.host.kill();
+  }
+  tree.world.run_for(2s);
+  EXPECT_THAT(regions, testing::ElementsAre(tree.region_of[member.host.name()]));
+}
+
 TEST(AnEdgeThatStarts, FindsTheOnlyShieldThatItCanReachInTime) {
   for (std::size_t only = 0; only < 40; only += 3) {
     Tree tree(1, 40, 1);

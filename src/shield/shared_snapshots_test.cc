@@ -85,6 +85,32 @@ TEST_F(SharedSnapshots, SoDoThoseOfAWholeSite) {
   EXPECT_TRUE(members_catch_up_within(7s));
 }
 
+TEST_F(SharedSnapshots, ARelayThatStartsTooSharesItsOwnDownload) {
+  int downloads = 0;
+  tree.world.on_request = [&](const sim::Host&, const sim::Host& to, const http::Request& request) {
+    downloads += to.name().starts_with("shield") && request.target == kSnapshotPath ? 1 : 0;
+  };
+  for (Tree::ShieldNode& shield : tree.shields) {
+    for (Tree::EdgeNode& edge : tree.edges)
+      tree.world.link(shield.host, edge.host).pipe->bytes_per_second = 1e9;
+  }
+  restart_from(0);
+  EXPECT_TRUE(members_catch_up_within(kRefreshInterval));
+  EXPECT_EQ(downloads, 1);
+  tree.world.on_request = nullptr;
+}
+
+TEST_F(SharedSnapshots, AShieldThatHasNoTimelineYetGivesNone) {
+  for (Parent& origin : tree.origins) tree.world.cut_both_ways(tree.shields[0].host, origin.host);
+  tree.restart(tree.shields[0]);
+  int status = 0;
+  const Handle call = tree.edges[0].host.send(
+      tree.fleet.shields[0].address, {.target = std::string(kSnapshotPath)},
+      [&](const Result<http::Response>& response) { status = response ? response->status : 0; });
+  tree.world.run_for(1s);
+  EXPECT_EQ(status, kStatusCutOff);
+}
+
 TEST_F(SharedSnapshots, TheNextRelayTakesOverFromOneThatHangs) {
   restart_from(3);
   tree.world.run_for(300ms);

@@ -73,9 +73,11 @@ std::optional<http::Response> Shield::screen(const http::Request& head) {
 void Shield::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (request.path() == cache::kRefreshPath) return answer_refresh(request, responder);
-  if (request.path() == cache::kSnapshotPath)
+  if (request.path() == cache::kSnapshotPath) {
+    if (refresher_.state().position() == 0) return responder.send(cache::cut_off_response());
     return refresher_.feed().send_snapshot(scheduler_, std::move(responder),
                                            request.target == cache::kSnapshotIfSmall);
+  }
   if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
   if (auto fill = cache::ShieldFill::parse(request)) {
     filler_.set_regions_distance(refresher_.round_trips().max);

@@ -63,7 +63,7 @@ Result<> CachedTimeline::await_snapshot(const Update& update, const Address& sen
     // A parent that has just started keeps fewer entries than the one that is sending them.
     if (now < backlog_.ends && !takes_backlog_from(sender)) return {};
     catch_up_.emplace(scheduler_, transport_, update.oldest_snapshot,
-                      std::bind_front(&CachedTimeline::take_snapshot, this), relays_);
+                      std::bind_front(&CachedTimeline::take_snapshot, this), sharing_);
   }
   catch_up_->hear(update, sender);
   note_what_is_missing(update, catch_up_->collected(), sender);

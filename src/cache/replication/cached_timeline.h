@@ -26,7 +26,7 @@ class CachedTimeline {
   // The state at `position`, or null if that is not reached or no longer remembered.
   const timeline::State* at(timeline::Position position) const;
 
-  void take_snapshots_through(CatchUp::Relays relays) { relays_ = std::move(relays); }
+  void share_snapshots(CatchUp::Sharing sharing) { sharing_ = std::move(sharing); }
   bool is_catching_up() const { return catch_up_.has_value(); }
   // The fields of a query that say what this copy has and lacks.
   Query query(std::string cluster_id, std::string from) const;
@@ -62,7 +62,7 @@ class CachedTimeline {
   metrics::Gauge& position_;
 
   std::deque<timeline::State> history_{1};  // Consecutive positions. Never empty.
-  CatchUp::Relays relays_;
+  CatchUp::Sharing sharing_;
   std::optional<CatchUp> catch_up_;
   std::uint64_t epoch_ = 0;  // As in Query.
   BacklogTurn backlog_;

@@ -31,8 +31,8 @@ void CatchUp::hear(const Update& update, const Address& sender) {
 }
 
 std::vector<Address> CatchUp::usable_relays() const {
-  if (!relays_ || scheduler_.now() >= relays_until_) return {};
-  std::vector<Address> relays = relays_();
+  if (!sharing_.relays || scheduler_.now() >= relays_until_) return {};
+  std::vector<Address> relays = sharing_.relays();
   std::erase_if(relays, [this](const Address& relay) { return failed_relays_.contains(relay); });
   return relays;
 }
@@ -47,7 +47,10 @@ void CatchUp::give_up() {
 void CatchUp::on_download(const Result<http::Response>& response) {
   download_.reset();
   if (!response) return finish(fail(response.error()));
-  if (response->status != kSnapshotIsLarge) return decode(response->body);
+  if (response->status != kSnapshotIsLarge) {
+    if (sharing_.pass_on) sharing_.pass_on(*response);
+    return decode(response->body);
+  }
   const auto outline = codec::decode<SnapshotOutline>(response->body.view());
   outline ? ask_relay(*outline) : finish(fail(outline.error()));
 }

@@ -24,16 +24,22 @@ class CatchUp {
   // The encoded entries that follow on the snapshot come with it. The callee may destroy this object.
   using Done = std::function<void(Result<timeline::State> snapshot, std::deque<Bytes> entries)>;
 
-  // The neighbours that answer now. All edges of a cell rank them alike.
-  using Relays = std::function<std::vector<Address>()>;
+  // How an edge shares a large snapshot with its cell.
+  struct Sharing {
+    // The neighbours that answer now. All edges of a cell rank them alike.
+    std::function<std::vector<Address>()> relays;
+    // Given the reply that has the snapshot, before that is decoded.
+    std::function<void(const http::Response&)> pass_on;
+  };
 
   // Collects the entries after `from`.
-  CatchUp(Scheduler& scheduler, Transport& transport, timeline::Position from, Done done, Relays relays = {})
+  CatchUp(Scheduler& scheduler, Transport& transport, timeline::Position from, Done done,
+          Sharing sharing = {})
       : scheduler_(scheduler),
         transport_(transport),
         collected_(from),
         done_(std::move(done)),
-        relays_(std::move(relays)) {}
+        sharing_(std::move(sharing)) {}
 
   // The newest entry collected.
   timeline::Position collected() const { return collected_; }
@@ -65,7 +71,7 @@ class CatchUp {
   std::size_t entry_bytes_ = 0;
   std::size_t snapshot_bytes_ = 0;  // As outlined, or of the download that has got furthest.
   Done done_;
-  Relays relays_;
+  Sharing sharing_;
   std::optional<SnapshotDownload> download_;
   std::optional<Relayed> relayed_;
   std::set<Address> failed_relays_;

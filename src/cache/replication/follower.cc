@@ -47,13 +47,15 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
                  entry ? feed_.append(*entry, state) : feed_.reset(state);
                  server_.on_entries();
                }),
-      snapshots_(scheduler, transport,
-                 [this] { return answered_since(shields_, scheduler_.now() - kUsefulFor); }),
+      snapshots_(
+          scheduler, transport, [this] { return answered_since(shields_, scheduler_.now() - kUsefulFor); },
+          [this] { return replica_.state().position() == 0 || replica_.is_catching_up(); }),
       failures_(metrics.counter(kRefreshFailures)),
       relay_gauge_(metrics.gauge(kRelay)) {
   reconfigure(fleet);
-  replica_.take_snapshots_through(
-      [this] { return answered_since(ahead_, scheduler_.now() - kNeighbourIsGone); });
+  replica_.share_snapshots(
+      {.relays = [this] { return answered_since(ahead_, scheduler_.now() - kNeighbourIsGone); },
+       .pass_on = std::bind_front(&SnapshotRelay::share, &snapshots_)});
   timer_ = scheduler_.after(0us, [this] { tick(); });
 }
 
@@ -69,7 +71,8 @@ void Follower::reconfigure(const Fleet& fleet) {
   is_relay_ = ahead_.size() < Cell::kRelays;
   const std::string region = self == fleet.edges.end() ? "" : self->region;
   shields_ = with_links(Ranking(fleet.shields).order(hash_name(name_), region), true, std::move(shields_));
-  shield_choice_ = ShieldChoice(count_warm_shields(fleet, region));
+  shield_choice_ = ShieldChoice(count_warm_shields(fleet, region),
+                                std::ranges::count(fleet.shields, region, &Member::region), is_starting());
   chosen_shields_.clear();
 }
 
@@ -161,7 +164,9 @@ void Follower::tick() {
 
 void Follower::choose_shields(Instant now) {
   chosen_shields_.clear();
-  if (!is_relay_) return shield_choice_.rest(shields_.size());
+  if (!is_relay_ && !is_starting()) return shield_choice_.rest(shields_.size());
+  // An edge that starts needs a shield for its snapshot, so it does not wait for neighbours that start too.
+  if (!is_relay_ && std::ranges::none_of(ahead_, &KnownParent::has_failed)) return;
   const bool served = std::ranges::any_of(ahead_, [&](const auto& one) { return one->useful(now); });
   // When the origins are down every edge is stale, and the shields could not bear a search by all of them.
   const std::size_t answering =
@@ -235,8 +240,12 @@ void Follower::on_frame(bool is_shield, KnownParent& parent, const Result<Frame>
     parent.useful_until = Instant::min();
     last_error_ = fmt::format("{}: {}", member.name, absorbed.error().message);
     failures_.Increment();
+    const bool is_news = !std::exchange(parent.has_failed, true) && is_starting();
+    if (is_news && (!is_shield || shield_choice_.awaits(shields_, parent)))
+      timer_ = scheduler_.after(0us, [this] { tick(); });
     return;
   }
+  parent.has_failed = false;
   if (!was_source && replica_.takes_backlog_from(member.address)) hurry();
   judge(is_shield, parent, *frame);
   places_.hear(frame->reply.places, frame->received);

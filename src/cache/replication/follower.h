@@ -102,6 +102,7 @@ class Follower {
   void probe_for_proof();
   bool probe(KnownParent& parent, Query query);
   void on_frame(bool is_shield, KnownParent& parent, const Result<Frame>& frame);
+  bool is_starting() const { return newest_began_ == Instant::min(); }
   Result<> absorb(bool is_shield, KnownParent& parent, const Update& update);
   void judge(bool is_shield, KnownParent& parent, const Frame& frame);
   void take_mark(bool is_shield, const Member& parent, const Frame& frame);

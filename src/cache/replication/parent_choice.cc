@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace tidewave::cache {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kQuickLap = 500ms;
 // snapshot.
 constexpr Duration kWarmSearch = 1s;
 constexpr Duration kFirstWarmSearch = 3s;
+// For the handshakes of all edges that start at once. The first lap makes up for it.
+constexpr Duration kFirstPatience = 500ms;
 // In shields a tick. One parent is enough to be served, so the search for a second takes its time.
 constexpr double kLeisurelyPace = 0.1;
 // This often an edge that had to move tries its own two shields again, so that the load evens out.
@@ -28,9 +31,21 @@ constexpr Duration kSilence = 4 * kRefreshInterval;
 
 }  // namespace
 
-ShieldChoice::ShieldChoice(std::size_t warm) : warm_(warm), warm_search_left_(kFirstWarmSearch) {}
+ShieldChoice::ShieldChoice(std::size_t warm, std::size_t near, bool is_starting)
+    : warm_(warm), near_(near), is_starting_(is_starting), warm_search_left_(kFirstWarmSearch) {}
+
+bool ShieldChoice::awaits(const KnownParents& shields, const KnownParent& shield) const {
+  return is_starting_ && has_stand_in(shields) &&
+         std::ranges::any_of(shields | std::views::take(kPolledShields),
+                             [&](const auto& own) { return own.get() == &shield; });
+}
+
+bool ShieldChoice::has_stand_in(const KnownParents& shields) const {
+  return near_ >= kPolledShields && near_ < shields.size();
+}
 
 void ShieldChoice::rest(std::size_t shields) {
+  is_starting_ = uses_stand_in_ = false;
   search_at_ = 0;
   ticks_ = 0;
   own_answered_.reset();
@@ -47,10 +62,23 @@ std::vector<KnownParent*> ShieldChoice::choose(const KnownParents& shields, bool
     if (std::ranges::find(chosen, shield) == chosen.end()) chosen.push_back(shield);
   };
   for (std::size_t i = 0; i < shields.size() && chosen.size() < places; ++i) {
-    if (shields[i]->useful(now) && !shields[i]->slow) add(i);
+    const bool is_relieved = uses_stand_in_ && i == near_ && !chosen.empty();
+    if (shields[i]->useful(now) && !shields[i]->slow && !is_relieved) add(i);
   }
   for (std::size_t i = 0; i < shields.size() && chosen.empty(); ++i) {
     if (shields[i]->useful(now)) add(i);
+  }
+  const Duration since_start = now - started_.emplace(started_.value_or(now));
+  is_starting_ &= chosen.empty() && !served_by_neighbour && since_start < kSlowestLap;
+  const bool own_failed =
+      std::all_of(shields.begin(), shields.begin() + places, std::mem_fn(&KnownParent::has_failed));
+  const bool tries_stand_in = is_starting_ && (own_failed || since_start >= kRefreshInterval) &&
+                              has_stand_in(shields) && !shields[near_]->has_failed;
+  uses_stand_in_ = tries_stand_in || (uses_stand_in_ && shields[near_]->useful(now));
+  if (uses_stand_in_ && since_start >= kFirstWarmSearch) {
+    // Its region's shields are not just starting, then, and the second parent may be as far.
+    uses_stand_in_ = false;
+    if (chosen == std::vector{shields[near_].get()}) search_at_ = static_cast<double>(near_ + 1);
   }
   // Only its own shields' answers show that the origins are at fault, and not its way to the shields.
   const auto answers = [now](const auto& shield) { return shield->link.answering(now); };
@@ -59,12 +87,21 @@ std::vector<KnownParent*> ShieldChoice::choose(const KnownParents& shields, bool
   if (stays) search_at_ = 0;
   const bool served = stays || served_by_neighbour || !chosen.empty();
   const std::size_t range = search_range(shields.size(), served);
-  const double pace = search_pace(shields.size(), served);
+  const double sprint_left = sprint_left_;
+  double pace = search_pace(shields.size(), served);
+  // A slow shield lapses between its answers, and each lapse would begin another sprint.
+  if (!chosen.empty() && chosen.front()->slow) sprint_left_ = sprint_left;
+  if (is_starting_ && since_start < kFirstPatience) {
+    if (!own_failed || tries_stand_in) pace = 0;
+  } else if (is_starting_ && !served) {
+    pace *= to_seconds(kSlowestLap) / to_seconds(kSlowestLap - kFirstPatience);
+  }
   if (chosen.size() < places) {
     const std::size_t width = std::clamp(static_cast<std::size_t>(std::ceil(pace)), places, range);
     for (auto i = static_cast<std::size_t>(search_at_); chosen.size() < width; ++i) add(i % range);
     search_at_ += pace;
   }
+  if (tries_stand_in) add(near_);
   if (++ticks_ % kTicksBetweenVisits == 0) {
     for (std::size_t home = 0; home < places; ++home) add(home);
   }

@@ -22,6 +22,7 @@ struct KnownParent {
   Subscription link;
   Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
   bool slow = false;                      // That reply was long on its way.
+  bool has_failed = false;                // Its last probe was refused, or timed out.
   // The rest is for neighbours.
   Uplink uplink = Uplink::kSilent;     // As its last reply said.
   std::optional<Instant> trial_until;  // Set once it has been asked.
@@ -33,10 +34,18 @@ using KnownParents = std::vector<std::unique_ptr<KnownParent>>;
 
 // The two most preferred shields that are useful, and a search for any place left open. One that is slow is
 // kept only while there is no other.
+//
+// An edge that starts may be one of thousands, and each shield that it tries costs a handshake. So it gives
+// its own two some time first. If those do not serve it at once, its region's shields may all be starting
+// too, and the first of another region stands in until one of them is useful. See journal/region-return.md.
 class ShieldChoice {
  public:
-  // A search begins with the first `warm` shields, and goes on to the rest only if those fail it.
-  explicit ShieldChoice(std::size_t warm = 0);
+  // A search begins with the first `warm` shields, and goes on to the rest only if those fail it. The first
+  // `near` are in the edge's region.
+  explicit ShieldChoice(std::size_t warm = 0, std::size_t near = 0, bool is_starting = false);
+
+  // Whether the next choice may turn on this shield's first failure.
+  bool awaits(const KnownParents& shields, const KnownParent& shield) const;
 
   // For an edge that is served by others. If it loses them, its search begins at the full rate.
   void rest(std::size_t shields);
@@ -45,12 +54,17 @@ class ShieldChoice {
                                    bool leaves_search_to_others, Instant now);
 
  private:
+  bool has_stand_in(const KnownParents& shields) const;
   std::size_t search_range(std::size_t shields, bool served);
   double search_pace(std::size_t shields, bool served);
 
   std::optional<Instant> own_answered_;
   double search_at_ = 0;
   std::size_t warm_;
+  std::size_t near_;
+  bool is_starting_;  // No shield has been useful yet, nor a neighbour.
+  std::optional<Instant> started_;
+  bool uses_stand_in_ = false;
   Duration warm_search_left_;
   double sprint_left_ = 0;  // In shields.
   std::uint64_t ticks_ = 0;
