@@ -101,11 +101,12 @@ bool ParentLinks::is_outlier(const Address& shield, Instant now) const {
   return link != links_.end() && now < link->second.outlier_until;
 }
 
-// Nothing overtakes in a queue, so a much quicker transfer that began later shared none with this one.
+// Nothing overtakes in a queue, so a much quicker transfer that began later shared none with this one. A fair
+// queue lets an empty reply pass full ones, so that outruns only another empty one.
 bool ParentLinks::is_outrun(std::size_t bytes, Duration time, Instant now) const {
   return std::ranges::any_of(links_ | std::views::values, [&](const Link& link) {
     return link.quick_began > now - time + kQueueTarget / 2 &&
-           link.quick_rate > kOutrunBy * rate_of(bytes, time);
+           link.quick_rate >= kOutrunBy * rate_of(bytes, time);
   });
 }
 
