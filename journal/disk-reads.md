@@ -33,6 +33,12 @@ That attempt also read through a small buffer, which was one copy more.
 |---|---|---|---|
 | 1 MB, first run | 4.4; 5.3; 5.0 | 8.2; 10.3; 8.8 | 18 to 25 |
 | 1 MB, second run | 4.3; 4.7; 5.5 | 5.5; 6.9; 6.0 | 17 to 25 |
+| `--tls 1` | 3.9; 4.0; 4.4 | 5.8; 5.8; 6.4 | 5.3 to 6.2 |
+| `--cold 1` | 3.6; 3.1; 3.1 | 3.6; 4.5; 3.5 | 9 to 11 |
+| `--hours 2 --bytes 100000`, broken off after two passes on a crowded disk | 2.1; 1.5 | 4.4; 2.0 | 4.6 to 6.7 |
+
+Two more runs of the new program, under `perf`, ended with 7.2 and 6.3. So 8 was reached in one run of four. The machine had over three times as many busy threads as cores.
+The two changes were not built apart. A first pass has the direct read alone, and pays for the fingerprint too.
 
 ## What stands in the way
 

@@ -85,3 +85,51 @@ And each surviving shield owes 26 handshakes to the returning shields, however f
 
 - A shield that went silent, and did not refuse, is checked every second. So when a silent region returns, each surviving shield still greets all of its shields at once.
 - Returning edges that get viewers at once open connections as their fetches need them. No count here includes that.
+
+## An edge's start, step by step
+
+**Problem.** At full count half of a returning region's edges were ready after 1,589 to 1,830 ms, and after 932 ms even when only edges started. The limit is four round trips, 280 ms.
+
+**Those figures were partly the sampler's.** It first saw a process at the next whole second of the clock, and only then asked whether it was ready. So it added up to a second, depending on when in the second the nodes started.
+It now looks for new processes every 50 ms. Counts before and after that cannot be compared below 1 s.
+
+**The rig.** Real processes in four network namespaces, joined by devices that delay packets by 35 ms between regions, so slow start is real. The file lists 1,998 edges, with mutual TLS, 51 channels and over 1,500 entries.
+One site of three edges returns with its region. As at full count, edges are near to all shields. Everything shared three cores of a machine that had over three busy threads for each, so times are long, and only pairs can be compared.
+
+| An edge's processor time, in one profile | ms |
+|---|---|
+| Loading the program | 10 |
+| Reading `cluster.toml` | 42 |
+| Loading the socket filter, for which libbpf reads the kernel's types | 25 |
+| Four TLS contexts | 14 |
+| The rest, until it listens | 35 |
+| Decoding a snapshot of 2.4 MB | 35 |
+| Its side of about eight handshakes with P-384 | 38 |
+
+That is flat. The rest was waiting, which a trace showed:
+
+| Found | Change |
+|---|---|
+| Its own shields need about a second, most of it for slow start on their snapshot. Meanwhile the edge tried a new one of them every 60 ms, and reached a working shield last: 11 handshakes in 1.5 s, with 13 in a region | It tries its own two. If they do not serve it at once, one far shield stands in until a near one is useful. Others are tried after 0.5 s, and the first lap is quicker for it |
+| A slow shield lapses between its answers, and each lapse began a sprint through all the others | Only a quick parent renews the sprint |
+| The third edge of a site gave its neighbours 400 ms before it turned to a shield, which it needs for a snapshot in any case | It turns as soon as one of them refuses |
+| A relay downloaded the snapshot for itself, and then again for each neighbour | It shares its own, and keeps it for 1 s |
+| A shield with no timeline gave the relay an empty snapshot, and the neighbours then gave that relay up | It answers 421 |
+| Each starting cache was sent the last 512 entries beside its snapshot, 1.4 MB, nearly all older than it | At most 64 KiB, or a sixteenth of the snapshot. So a snapshot is encoded anew sooner, while caches ask for one |
+
+FIGURES
+
+**What lost.**
+
+- **A stand-in only after both own shields had refused.** When answers took 600 ms, edges were fresh after 870 ms, and not 600.
+- **Ending a neighbour's trial at its first refusal.** Members then stayed relays for 800 ms, and fetched a segment from the shields.
+- **Waiting alone raised the peak** of first calls at a returning shield from 63 to 82 a second. That was the sprints, which the early search had hidden. With them mended it is 68, and 14 at a survivor.
+
+**Not done.**
+
+- **X25519 between nodes.** Nodes follow the order of key exchanges in the host's OpenSSL configuration, as they never set one. That order is the operator's policy: on a newer OpenSSL it is what turns on a post-quantum exchange.
+  A node that put the cheapest first would weaken it unseen, and `tidewave check` already says what P-384 costs and where to change it. So nodes still follow it, and make fewer handshakes.
+- **Asking for the site's ticket keys later** would move two of a relay's handshakes out of the burst. But viewers with tickets go first at a busy edge, and would lose that meanwhile.
+
+**What stands in the way:** the edge's own processor time above, and for a shield, slow start. With edges far from the other regions' shields too, a stand-in is no quicker than their own. That was not measured.
+The longest wait of a survivor's viewer, `region-return-waits`, was not measured again either. A survivor now gets its far edges' handshakes in the first 0.1 s, and sends a snapshot to each site.

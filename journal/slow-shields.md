@@ -36,6 +36,10 @@ Nothing overtakes in a shared queue. So if a transfer is slow while a later one 
 
 **What is left.** Both narrow runs that were still lowered met, in the fault's first round, a segment whose best three shields were the slow three. No cache knew an outlier yet. That takes four faulty shields at once, where the promises allow one.
 
+**Empty replies.** A change to how edges start drew other random numbers, and seed 5 of the *delayed* test then lowered a site. So did 4 of the first 60 seeds. The rate before that change was not measured, and the faults begin 16 s after the start.
+In that one, a segment's best three shields were the three faulty ones. The edge heard "ask again" 583 ms late from one, and nothing from another, and took that for a full link, while two further shields said "ask again" at once.
+An empty reply had a rate of zero, and so outran nothing. Now it outruns another empty one, which holds under a fair queue too. That mends seed 5. Seeds 17, 23 and 43 still lower a site, and were not traced.
+
 ## A shield that has just stopped, with regions
 
 The small nights in three regions missed the guard on segment waits in some runs, with 508 to 719 ms, while a shield stuttered. That was so in 2 of 6 runs of 35fdfe4d, and in 2 of 10 after the changes above, with eight runs side by side.
