@@ -117,7 +117,17 @@ That is flat. The rest was waiting, which a trace showed:
 | A shield with no timeline gave the relay an empty snapshot, and the neighbours then gave that relay up | It answers 421 |
 | Each starting cache was sent the last 512 entries beside its snapshot, 1.4 MB, nearly all older than it | At most 64 KiB, or a sixteenth of the snapshot. So a snapshot is encoded anew sooner, while caches ask for one |
 
-FIGURES
+| The site's three edges, in ms from their start. The programs took turns | Before | After |
+|---|---|---|
+| Listening, the middle one | 376; 318; 342 | 311; 470; 324 |
+| **Ready, the middle one** | 1,524; 1,368; 1,822 | 819; 837; 845 |
+| Ready, the last | 1,723; 1,722; 2,204 | 844; 837; 934 |
+| The region's two shields are ready | 1,505; 1,630; 1,894 | 1,556; 1,596; 1,781 |
+| Ready, the middle one, with packets of 60,000 bytes | 1,194; 1,363 | 616; 826 |
+| The same, when only the edges start | 634; 434 | 742; 465 |
+
+So an edge no longer waits for its region's shields, and a start among working shields is no quicker. The changes were timed only together. By themselves, in virtual time:
+an edge whose region's shields have no timeline is fresh after one round trip, having probed three shields; and twelve edges that start together cost one download.
 
 **What lost.**
 
