@@ -1,7 +1,6 @@
 #include "ingest/gateway/upload_queue.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace tidewave::ingest {
 namespace {
@@ -82,21 +81,29 @@ bool UploadQueue::is_passed_over(const std::string& channel, Instant now) const 
   return own != channels_.end() && (own->second.has_waited_long(now) || now < own->second.passed_over_until);
 }
 
-std::deque<UploadQueue::Channel*>::iterator UploadQueue::next_in_line(Instant now) {
-  if (overloaded_for(now) <= kLongestBurst) return in_line_.begin();
-  return std::ranges::min_element(in_line_, {}, [now](const Channel* channel) {
-    return std::tuple(std::max(channel->rests_until, now), channel->rank);
-  });
+// Puts the channel whose upload is next at the front of those in turn.
+void UploadQueue::choose_channel(Instant now) {
+  auto in_line = in_line_.begin();
+  if (overloaded_for(now) > kLongestBurst) {
+    const auto rank = [now](const Channel* one) {
+      return std::pair(std::max(one->rests_until, now), one->rank);
+    };
+    in_line = std::ranges::min_element(in_line_, {}, rank);
+    if (!in_turn_.empty()) {
+      std::iter_swap(in_turn_.begin(), std::ranges::min_element(in_turn_, {}, rank));
+      if (in_line == in_line_.end() || rank(in_turn_.front()) < rank(*in_line)) return;
+    }
+  } else if (!in_turn_.empty()) {
+    return;
+  }
+  (*in_line)->left_of_turn = kUploadsPerTurn;
+  in_turn_.push_front(*in_line);
+  in_line_.erase(in_line);
 }
 
 std::optional<UploadQueue::Id> UploadQueue::admit(Instant now) {
   if (admitted_ >= window_.size() || !has_backlog()) return std::nullopt;
-  if (in_turn_.empty()) {
-    const auto chosen = next_in_line(now);
-    (*chosen)->left_of_turn = kUploadsPerTurn;
-    in_turn_.push_back(*chosen);
-    in_line_.erase(chosen);
-  }
+  choose_channel(now);
   Channel& next = *in_turn_.front();
   if (next.has_waited_long(now)) next.passed_over_until = now + kRememberedWait;
   const Id id = next.waiting.front();

@@ -100,7 +100,7 @@ class UploadQueue {
     }
   };
 
-  std::deque<Channel*>::iterator next_in_line(Instant now);
+  void choose_channel(Instant now);
   bool is_overloaded() const { return has_backlog() || (admitted_ > 0 && window_.is_congested()); }
 
   UploadWindow window_;

@@ -136,6 +136,15 @@ TEST_F(FullWindow, ServesAnOverloadByRank) {
   EXPECT_FALSE(queue.is_passed_over("old", now));
 }
 
+TEST_F(FullWindow, EndsATurnForAChannelOfHigherRank) {
+  now += 2s;
+  for (int more = 0; more < 10; ++more) queue.add("new", 9, kNew, now);
+  ASSERT_EQ(next(), kOld);
+  ASSERT_EQ(next(), kNew);
+  queue.add("oldest", 1, 3, now);
+  EXPECT_EQ(next(), 3);
+}
+
 TEST_F(FullWindow, GivesAChannelThatSendsMoreOneTurnAtItsRank) {
   for (int more = 0; more < 1000; ++more) queue.add("old", 5, kOld, now);
   now += 2s;
