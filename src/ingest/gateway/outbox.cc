@@ -1,6 +1,7 @@
 #include "ingest/gateway/outbox.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "ingest/gateway/base_url.h"
 #include "ingest/gateway/checks.h"
@@ -254,11 +255,14 @@ void Outbox::note_wait(const Job& job, Instant now) {
 
 const Delays& Outbox::measure_delays() {
   const Instant now = scheduler_.now();
+  // An overload leaves tens of thousands waiting, and a channel's oldest has waited longest.
+  std::unordered_set<std::string_view> measured;
   for (auto& [id, job] : jobs_) {
-    if (job.is_released) continue;
+    if (job.is_released || measured.contains(job.upload.where.channel)) continue;
     job.is_copy =
         job.is_copy || is_listed_through_another_origin(job.upload.fact, publisher_.ledger().notes());
     note_wait(job, now);
+    if (!job.is_copy) measured.insert(job.upload.where.channel);
   }
   return delays_ = {delay_meter_.read(now).channels, copy_delay_meter_.read(now).channels};
 }

@@ -10,6 +10,10 @@ namespace {
 // A packager may wait for the reply to a segment before it sends the playlist.
 constexpr int kRequestsInTurn = 2;
 
+void raise_to(Duration& delay, Duration least) {
+  delay = std::max(delay, least);
+}
+
 }  // namespace
 
 Duration Delays::of(std::string_view channel) const {
@@ -24,13 +28,13 @@ Duration Delays::of(std::string_view channel) const {
 }
 
 void Delays::merge(const Delays& other) {
-  for (const auto& [channel, delay] : other.channels) channels[channel] = std::max(channels[channel], delay);
+  for (const auto& [channel, delay] : other.channels) raise_to(channels[channel], delay);
 }
 
 void Delays::merge_copies(const Delays& one, const Delays& other) {
   for (const auto& [channel, delay] : one.copies) {
     if (const Duration both = std::min(delay, other.of(channel)); both > 0s)
-      channels[channel] = std::max(channels[channel], both);
+      raise_to(channels[channel], both);
   }
 }
 
@@ -43,7 +47,8 @@ void DelayMeter::note(std::string_view channel, Duration waited, Instant now) {
 Delays DelayMeter::read(Instant now) {
   std::erase_if(longest_, [&](const auto& each) { return now - each.second.at > Delays::kRemembered; });
   Delays delays;
-  for (const auto& [channel, longest] : longest_) delays.channels[channel] = kRequestsInTurn * longest.waited;
+  for (const auto& [channel, longest] : longest_)
+    delays.channels.emplace_hint(delays.channels.end(), channel, kRequestsInTurn * longest.waited);
   return delays;
 }
 

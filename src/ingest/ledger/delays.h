@@ -5,6 +5,7 @@
 // Does no I/O and reads no clock.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <string>
 
@@ -19,10 +20,13 @@ struct Delays {
   // How long a delay counts after its end: time for the packager to send what it had to hold back.
   static constexpr Duration kRemembered = 3s;
 
-  std::map<std::string, Duration, std::less<>> channels;  // Normally empty.
+  // Flat, as an overload fills them with every channel, and they are copied for each entry.
+  using ByChannel = boost::container::flat_map<std::string, Duration, std::less<>>;
+
+  ByChannel channels;  // Normally empty.
   // Of copies: uploads whose segments another origin has entered already. Their packager is held up only if
   // it finds no quick origin, so they count once two origins report them.
-  std::map<std::string, Duration, std::less<>> copies;
+  ByChannel copies;
 
   Duration of(std::string_view channel) const;
   // Both add to `channels`.

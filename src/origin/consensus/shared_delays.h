@@ -18,17 +18,20 @@ class SharedDelays {
       peer.is_told = false;
       if (now - peer.heard_at > ingest::Delays::kRemembered) peer.delays = {};
     }
-    combine();
+    longest_.reset();
   }
   void hear(std::size_t peer, ingest::Delays delays, Instant now) {
     peers_[peer].delays = std::move(delays);
     peers_[peer].heard_at = now;
-    combine();
+    longest_.reset();
   }
   std::optional<ingest::Delays> take_news_for(std::size_t peer) {
     return std::exchange(peers_[peer].is_told, true) ? std::nullopt : std::optional(own_);
   }
-  const ingest::Delays& longest() const { return longest_; }
+  const ingest::Delays& longest() const {
+    if (!longest_) longest_ = combined();
+    return *longest_;
+  }
 
  private:
   struct Peer {
@@ -37,17 +40,17 @@ class SharedDelays {
     bool is_told = false;
   };
 
-  void combine() {
-    longest_ = {own_.channels};
+  ingest::Delays combined() const {
+    ingest::Delays all{own_.channels};
     for (const Peer& peer : peers_) {
-      longest_.merge(peer.delays);
-      for (const Peer& other : peers_)
-        longest_.merge_copies(peer.delays, &other == &peer ? own_ : other.delays);
+      all.merge(peer.delays);
+      for (const Peer& other : peers_) all.merge_copies(peer.delays, &other == &peer ? own_ : other.delays);
     }
+    return all;
   }
 
   ingest::Delays own_;
-  ingest::Delays longest_;
+  mutable std::optional<ingest::Delays> longest_;  // Made when needed, which is mostly at the leader.
   std::array<Peer, kOrigins> peers_;
 };
 
