@@ -96,3 +96,57 @@ ab3b7081 and d2b2da5a in turn, three runs each of `bench-fleet --seconds 6`, on 
 | 512, likewise | No result; 9.7 s, 13,218; 9.2 s, 15,053 | 8.7 s, 6,976; 7.2 s, 8,372; 4.1 s, 4,326 |
 
 The first run of 256 channels failed with its loop 70% busy, and was not traced. At 512 the origins held elections in every run, with the loop at 75 to 80%.
+
+## For 0.6.0: fewer entries, and a loop that does not block
+
+The aims were 256 full-size channels in five runs of five with the loop under 60%, 256 with low latency, and 512 tiny ones. **None of the three has been shown,** as no quiet machine was to be had.
+All figures below are from a 32-core EPYC virtual machine with a load average of 100 to 170, mostly on five of its cores. A loop there also waited for a core 10 to 50% of the time, and one and the same load cost it 44% in one run and 57% in the next.
+So shares of a profile count for more than shares of a core. Every channel has six renditions, and goes to all three near origins under mutual TLS.
+
+| Load | Before: the leader's loop; p99 of a publish; entries a second | After |
+|---|---|---|
+| 256 tiny, a calmer minute | 62%; 26 ms; 454 | 46%; 47 ms; 67, after steps 1 to 8 |
+| The same: a shield's loop; an idle edge's cores | 21%; 0.109 | 14%; 0.071 |
+| 256 tiny with push's headers, two busy minutes | 47% and 47%; 1,485 and 1,786 ms; 42 and 45 | 47% and 52%; 203 and 240 ms; 44 and 39 |
+| 512 tiny | 72%; 5.8 s, with no channel within 1 s | 77%; 2.1 s, with 399 within 1 s, after steps 1 to 8 |
+| 128 tiny with low latency | 69%; 583 ms | 59%; 177 ms, likewise |
+| 160 full size, on 24 busy cores | 31%; 4.8 s, and 3 campaigns | 40%; 673 ms, and none. A second run, under a tracer, took 4.6 s |
+
+**The limit.** At 256 channels an origin answers 1,536 uploads a second, and the leader decides 4,608 facts. Each upload needs a receive and a send, about 15 µs here, and each file two hand-overs to the disk. That is 5% of a core.
+With the estimate above of 10 µs a request and 5 µs a fact it comes to 9%. So the leader is still about five times its limit on this machine.
+
+### Each step
+
+Step 1 was timed by itself, with 7. The others are given by their share of the leader's profile before them, and after where that was looked up.
+
+| Step | Gain |
+|---|---|
+| 1. A busy origin keeps its entries, and its messages of facts, apart by 40 ms times the square of its load, and 20 ms at most | Two pairs of runs: the leader from 58 and 57% to 44 and 47%, followers from 44 to 32%, shields from 18 to 13%, an idle edge from 0.097 to 0.063 cores. **It costs latency:** the median publish went from 8 to 20 and 26 ms. Below a load of a sixth there is no wait |
+| 2. The third copy is offered four times, and then sent by one peer | An origin that is up to 600 ms late gets no bytes, where it got each segment twice more. One that push does not reach gets them once |
+| 3. One disk thread is woken for a burst | Waking went from 6.5% to 5.2%. Little, as bursts are short |
+| 4. The store's index is 256 hash tables | About 7% with low latency, and now 0.9%. The tree would have grown worse with the window |
+| 5. A path is normalized only if it has `//` or `/.` | 1 to 2% |
+| 6. A channel's notes are weighed once for an entry, and copies of listed parts skip the sequencer | Weighing went from 2.4% to about 1.8%. The second was not measured alone |
+| 7. Torn segments are looked for only in channels that changed | 1%, and 2.3% with low latency |
+| 8. Segments of 256 KiB or more are read on another thread | At full size, from 6.8% to 1.2% |
+| 9. **Threads are woken by a semaphore** | See below |
+
+**9. The loop was asleep.** At full size the origins collapsed with their loops at 30%, and waiting for a core for another 30%. A profile cannot show the rest. Samples of the kernel's stack found the loop in a futex for a third of the time.
+`perf record -e cs --switch-events` named the caller: `pthread_cond_signal`, for 700 ms in 3 s. In glibc 2.36 it waits until the threads that it woke earlier have run, and on a busy machine they are queued behind everything else.
+Handshake threads are even niced. `sem_post` never waits, and the same trace then showed none of it. With 160 full-size channels, 38 were within 2 s before and all 160 within 1 s after, in one pair of runs.
+Shields use the same workers. This may be why four busy virtual cores carried only 51 channels. No test shows it, as it needs a thread that the kernel keeps waiting.
+
+### What failed
+
+- **Counting the interval as commit time.** The window then took its own delay for distance, never narrowed, and starved origins made 6 to 9 entries a second, with 11 to 13 campaigns. Now the interval only raises the window's ceiling.
+- **A window of at least 192** in its place also changed how idle origins take a burst, which a test of priority showed.
+- **Waiting between entries while uploads queue.** A window of 12 with 20 ms between entries passes 500 uploads a second. In virtual time the loops then stood half idle.
+- **That the heap's growth blocked the loop.** A top pad of 64 MiB changed nothing. It was the condition variable.
+- **glibc's tunables.** Without fast bins, allocation went from 16% to 18% of the profile. A thread cache of 2,000 gave 12%, in a run that was overloaded, but only the environment can set it.
+
+### What stands in the way
+
+With 384 tiny channels the leader's profile is flat but for one thing: **deciding and decoding facts is 32%,** which is also how much more it does than a follower. Allocation is 17%, spread over everything, and the kernel 20%.
+Deciding on another thread would need a ledger that does not change meanwhile, and its notes are mutable, with a cache that even reading fills. It was not built.
+With low latency a follower alone is at 40% with 128 channels, as a segment is five files and fifteen facts. So 256 need parts that share a file, or a quicker core than these busy ones.
+A follower also sends all its waiting facts in each message, which costs the leader 3% to decode and free.

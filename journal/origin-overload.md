@@ -81,3 +81,34 @@ With 128 channels on tmpfs, one run each, back to back:
 | And bodies up to 5 MiB come from the heap | 46 | 106 | 0.64 |
 
 That did not reach 256 on seven shared cores; [the manual](../docs/reference/storage.md#what-an-origin-needs) has the figures. Next would be to receive bodies on other threads.
+
+## Past the limit, for 0.6.0
+
+With 512 tiny channels the origins held elections, and every channel fell behind. Turns share a passing shortage fairly, but a lasting one then leaves no channel watchable.
+
+| Option | Verdict |
+|---|---|
+| Refuse new channels above a measured capacity | It needs an estimate on which three origins agree, and does nothing when capacity falls. Reasoned only |
+| Drop all channels' parts first | The overload would end, the parts return, and every low-latency player stall in turn. Reasoned only |
+| **After a second of overload, serve by rank** | Chosen. There is no threshold to find: the window passes what fits, and the rest waits, gets 503 after 5 s, and is dropped after 30 |
+
+The rank is the position at which the live event opened, so all origins work on the same channels, and offers by checksum still meet. A channel with no event is last, and `priority` still has its own queue.
+One that uses a whole turn of 64 uploads ranks last for a second, so an old channel cannot crowd the others out by sending more. Parts wait for no turn, so a channel that has waited for over a second gets none for 5 s.
+It may also use only half of `max_buffered`, or full-size channels that wait would shut out those that do not. That does not apply while nothing can be committed.
+
+**The cost** is that a passing shortage now falls on the newest channels alone. An encoder that never retries can lose segments there which turns would have published late. An event that begins in an overload needs `priority`.
+
+**Elections.** An origin complains of a leader that answers 100 ms later than the other peer. In an overload whoever leads does. Now that does not count if the leader is busy and the others have no time to lead either:
+in virtual time, no campaign where there were 42 in 19 s. The peer port also serves votes before copies. An origin that stands still for 300 ms still loses the lead.
+
+One run each, on five cores of a machine with a load average of about 130, where 256 channels fill over half of the loop. The figures are the channels whose every publish took under 1 s, and under 2 s.
+
+| | 999 tiny | 256 tiny with low latency |
+|---|---|---|
+| Turns | 0; 0 | |
+| Rank chooses whose turn begins | 0; 47 | 0; 50 |
+| And ends another's turn. Only a channel's oldest upload is measured for delay | 51; 97 | |
+| And delays are kept in flat maps. This run began 6 s later | 98; 125 | 55; 71 |
+
+None of these runs with ranks had a campaign. **Half of the capacity is still lost,** as the same cores carry 256 to 384 channels with no overload. Before the last step, delays took a fifth of the leader's loop, as every channel has one.
+Reading and refusing 1,200 uploads a second takes about as much, and the window stays narrow, so entries are small. A refusal at the request's head, with a long `Retry-After`, is untried.
