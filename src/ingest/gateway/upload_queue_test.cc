@@ -76,6 +76,25 @@ TEST_F(FullQueue, ARetryJoinsTheUploadThatItRepeatsAndOtherBytesDoNot) {
   EXPECT_EQ(std::ranges::count(publisher.facts, "match", &IngestRequest::channel), 3);
 }
 
+TEST_F(FullQueue, AChannelThatIsPassedOverGetsNoPartsAndOnlyHalfOfTheBuffer) {
+  settings.max_buffered = {4'000'000};
+  settings.defaults.low_latency = true;
+  reconfigure();
+  publisher.store_time = 2s;
+  for (std::size_t nth = 0; nth < UploadWindow::kLargest; ++nth)
+    start(fmt::format("side{}@main.1/{}.ts", nth / 16, nth), "side");
+  start("late@main.1/0.ts", "first");
+  const auto gets_parts = [&](std::string_view target) {
+    return gateways[0]->watch_body({http::Method::kPut, target}) != nullptr;
+  };
+  EXPECT_TRUE(gets_parts("/ingest/late@main.1/1.m4s"));
+  wait(1500ms);
+  EXPECT_FALSE(gets_parts("/ingest/late@main.1/1.m4s"));
+  EXPECT_TRUE(gets_parts("/ingest/side0@main.1/16.m4s"));
+  EXPECT_EQ(start("late@main.1/1.ts", "second")->response.status, 503);
+  EXPECT_EQ(await(start("side0@main.1/16.ts", "side")).status, 200);
+}
+
 using EmptyQueue = FullQueue;
 
 TEST_F(EmptyQueue, EqualMastersShareACommitAndKeepTheirOrderWithOthers) {
