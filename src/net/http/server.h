@@ -39,7 +39,8 @@ struct ServerLimits {
   // While the oldest handshake has waited for longer than this, the newest goes first.
   Duration handshake_wait = 1s;
   // While most new connections are playing viewers', the oldest goes first that can be playing within this.
-  Duration guest_wait = 1700ms;
+  // It leaves 0.7 s of their patience for delays that the server cannot see.
+  Duration guest_wait = 1300ms;
   // Once requests have queued for so long without a break, new connections get a small share of the time.
   Duration backlog_time = 300ms;
 };
