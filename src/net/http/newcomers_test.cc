@@ -222,6 +222,7 @@ TEST_F(Newcomers, AreAcceptedLittleFasterThanGreetedOnceHandshakesAreOverdue) {
 }
 
 TEST_F(Newcomers, AreAcceptedNoFasterThanGreetedUntilAFloodHasEnded) {
+  trusting->offer_browser_groups();
   options.is_newcomer = nullptr;
   options.limits.handshake_wait = 0s;
   start_tls();
