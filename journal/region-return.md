@@ -112,7 +112,6 @@ That is flat. The rest was waiting, which a trace showed:
 |---|---|
 | Its own shields need about a second, most of it for slow start on their snapshot. Meanwhile the edge tried a new one of them every 60 ms, and reached a working shield last: 11 handshakes in 1.5 s, with 13 in a region | It tries its own two. If they do not serve it at once, one far shield stands in until a near one is useful. Others are tried after 0.5 s, and the first lap is quicker for it |
 | A slow shield lapses between its answers, and each lapse began a sprint through all the others | Only a quick parent renews the sprint |
-| The third edge of a site gave its neighbours 400 ms before it turned to a shield, which it needs for a snapshot in any case | It turns as soon as one of them refuses |
 | A relay downloaded the snapshot for itself, and then again for each neighbour | It shares its own, and keeps it for 1 s |
 | A shield with no timeline gave the relay an empty snapshot, and the neighbours then gave that relay up | It answers 421 |
 | Each starting cache was sent the last 512 entries beside its snapshot, 1.4 MB, nearly all older than it | At most 64 KiB, or a sixteenth of the snapshot. So a snapshot is encoded anew sooner, while caches ask for one |
@@ -127,12 +126,14 @@ That is flat. The rest was waiting, which a trace showed:
 | The same, when only the edges start | 634; 434 | 742; 465 |
 
 So an edge no longer waits for its region's shields, and a start among working shields is no quicker. The changes were timed only together. By themselves, in virtual time:
-an edge whose region's shields have no timeline is fresh after one round trip, having probed three shields; and twelve edges that start together cost one download.
+an edge whose region's shields have no timeline is fresh after one round trip, having probed three shields; and two relays that start together cost one download, if the second hears the first before a shield.
 
 **What lost.**
 
 - **A stand-in only after both own shields had refused.** When answers took 600 ms, edges were fresh after 870 ms, and not 600.
 - **Ending a neighbour's trial at its first refusal.** Members then stayed relays for 800 ms, and fetched a segment from the shields.
+- **Turning to a shield as soon as a neighbour refuses,** since a member needs one for its snapshot in any case. After such a start, a member behind a full uplink refused live viewers, in five runs of six, and in none without it.
+  Why was not traced. It is in 6595f926, and the table above was measured with it. Without it a member turns to a shield once a relay is ready, or after 400 ms.
 - **Waiting alone raised the peak** of first calls at a returning shield from 63 to 82 a second. That was the sprints, which the early search had hidden. With them mended it is 68, and 14 at a survivor.
 
 **Not done.**

@@ -90,12 +90,15 @@ TEST_F(SharedSnapshots, ARelayThatStartsTooSharesItsOwnDownload) {
   tree.world.on_request = [&](const sim::Host&, const sim::Host& to, const http::Request& request) {
     downloads += to.name().starts_with("shield") && request.target == kSnapshotPath ? 1 : 0;
   };
-  for (Tree::ShieldNode& shield : tree.shields) {
-    for (Tree::EdgeNode& edge : tree.edges)
-      tree.world.link(shield.host, edge.host).pipe->bytes_per_second = 1e9;
-  }
-  restart_from(0);
-  EXPECT_TRUE(members_catch_up_within(kRefreshInterval));
+  Tree::EdgeNode& second = tree.ranked_edge(1);
+  // Its neighbour is nearer than the shields.
+  for (Tree::ShieldNode& shield : tree.shields) tree.world.link(second.host, shield.host).delay = 5ms;
+  for (Tree::ShieldNode& shield : tree.shields)
+    tree.world.link(shield.host, second.host).pipe->bytes_per_second = 1e9;
+  tree.restart(tree.ranked_edge(0));
+  tree.restart(second);
+  tree.world.run_for(200ms);
+  EXPECT_EQ(second.follower.feed().state().chain(), tree.broadcast.state().chain());
   EXPECT_EQ(downloads, 1);
   tree.world.on_request = nullptr;
 }

@@ -164,9 +164,8 @@ void Follower::tick() {
 
 void Follower::choose_shields(Instant now) {
   chosen_shields_.clear();
-  if (!is_relay_ && !is_starting()) return shield_choice_.rest(shields_.size());
-  // An edge that starts needs a shield for its snapshot, so it does not wait for neighbours that start too.
-  if (!is_relay_ && std::ranges::none_of(ahead_, &KnownParent::has_failed)) return;
+  if (!is_relay_ && is_starting()) return;  // It may yet need a shield, for its snapshot.
+  if (!is_relay_) return shield_choice_.rest(shields_.size());
   const bool served = std::ranges::any_of(ahead_, [&](const auto& one) { return one->useful(now); });
   // When the origins are down every edge is stale, and the shields could not bear a search by all of them.
   const std::size_t answering =
@@ -240,8 +239,7 @@ void Follower::on_frame(bool is_shield, KnownParent& parent, const Result<Frame>
     parent.useful_until = Instant::min();
     last_error_ = fmt::format("{}: {}", member.name, absorbed.error().message);
     failures_.Increment();
-    const bool is_news = !std::exchange(parent.has_failed, true) && is_starting();
-    if (is_news && (!is_shield || shield_choice_.awaits(shields_, parent)))
+    if (!std::exchange(parent.has_failed, true) && shield_choice_.awaits(shields_, parent))
       timer_ = scheduler_.after(0us, [this] { tick(); });
     return;
   }
