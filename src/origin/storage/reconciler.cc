@@ -226,9 +226,8 @@ void Reconciler::continue_survey(std::size_t budget) {
 }
 
 void Reconciler::delete_unused(std::uint8_t slice, std::span<const Digest> in_use) {
-  std::vector<Digest> unused;
-  std::ranges::set_difference(store_.index().list(slice), in_use, std::back_inserter(unused));
-  for (const Digest& digest : unused) {
+  for (const Digest& digest : store_.index().list(slice)) {
+    if (std::ranges::binary_search(in_use, digest)) continue;
     const ObjectStore::Copy copy = store_.index().at(digest);
     if (unread_pages_ > 0 && copy.came <= survey_.kept_through) continue;
     store_.discard(digest, survey_.deletable_before);
