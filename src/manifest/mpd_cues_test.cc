@@ -133,6 +133,23 @@ TEST(MpdCues, ThatOneRenditionListsLateCountOnce) {
   }
 }
 
+TEST(MpdCues, EndABreakBesideTheSectionThatBeginsTheNext) {
+  const Marker in{"#EXT-X-CUE-IN"};
+  const Marker out{"#EXT-X-CUE-OUT:4"};
+  const Marker section{"#EXT-OATCLS-SCTE35:/DAg"};
+  const auto cues_with = [](const std::vector<Marker>& markers, Level level = kLevelThree) {
+    Fmp4Broadcast match;
+    match.publish(1, [&](AddSegment& each) { each.markers = markers; });
+    return cues_in(match, level);
+  };
+  EXPECT_THAT(cues_with({in, section, out}), ElementsAre("0:2 /DAg", "0:2 in"));
+  EXPECT_THAT(cues_with({in, break_of(2, 4, kBreakOut)}), ElementsAre("0:2 /DAg", "0:2 in"));
+  EXPECT_THAT(cues_with({in, section, out}, kLevelThree - 1), ElementsAre("0:2 /DAg"));
+  // These sections may be the end itself.
+  EXPECT_THAT(cues_with({section, in}), ElementsAre("0:2 /DAg"));
+  EXPECT_THAT(cues_with({break_of(0, 2, kBreakIn), in}), ElementsAre("0:2 /DAh"));
+}
+
 TEST(MpdCues, InTheSameWordsAtNeighbouringSegmentsAreTwo) {
   Fmp4Broadcast match;
   publish_with(match, {"#EXT-X-CUE-OUT:2"});

@@ -154,6 +154,7 @@ bool is_replayed(const timeline::Event& event, const Place& place, const Cue& cu
 std::vector<Cue> cues_of(const timeline::Event& event, const Place& place, const timeline::Slot& slot) {
   std::vector<Cue> cues;
   std::vector<Cue> plain;
+  bool has_ending_range = false;
   for (const timeline::Marker& marker : *slot.markers) {
     if (is_belated(event, place, marker)) continue;
     std::string_view value = marker.line;
@@ -161,6 +162,7 @@ std::vector<Cue> cues_of(const timeline::Event& event, const Place& place, const
     const hls::Attributes attributes = hls::Attributes::parse(value).value_or(hls::Attributes());
     if (tag == "#EXT-X-DATERANGE") {
       add_date_range(event.level, attributes, slot, cues);
+      has_ending_range |= attributes.find("SCTE35-IN") || attributes.find("SCTE35-CMD");
     } else if (tag == "#EXT-X-CUE-OUT" || tag == "#EXT-X-CUE-IN") {
       plain.push_back(
           {"", tag == "#EXT-X-CUE-OUT", 0s, cue_length(attributes.find("DURATION").value_or(value))});
@@ -174,8 +176,14 @@ std::vector<Cue> cues_of(const timeline::Event& event, const Place& place, const
         cues.push_back({section, false, 0s, cue_length(attributes.find("DURATION").value_or(""))});
     }
   }
-  // Packagers write one cue in several styles.
-  return cues.empty() ? plain : cues;
+  if (cues.empty()) return plain;
+  // Packagers write one cue in several styles. But a break's end stays if all sections are for beginnings.
+  const auto in = std::ranges::find(plain, false, &Cue::leaves_network);
+  const bool has_only_beginnings =
+      !has_ending_range &&
+      std::ranges::count(cues, "", &Cue::range) <= std::ranges::count(plain, true, &Cue::leaves_network);
+  if (event.level >= kLevelThree && in != plain.end() && has_only_beginnings) cues.push_back(*in);
+  return cues;
 }
 
 std::int64_t scte_ticks(Duration time) {
