@@ -24,3 +24,7 @@ The period keeps its id, start and offset, and only its timeline begins later.
 
 The count is exact only if the expired segments were all as long as that one, with no outage between them. Otherwise the rest moves by the difference.
 An exact count needs each slot's time on the replay's axis to be stored, or the clip's length to be in its URL. Neither has been tried. `ExpiringClip.KeepsItsLengthThoughAnOutageHasExpired` is expected to fail.
+
+An independent tester (a model) moved clips by 2 to 10 s with even segments and no outage, on a feed without dates that began with a backlog of 20 s.
+The backlog's first segment is timed by its arrival, so the rest are ahead of the clock. `AirTimer::correction` then takes half its length off each later segment's time until they agree. So 2 s of the range can hold two segments, and the count finds one.
+Nothing that is left after expiry shows where that was so, and the cure is the same as above. `ExpiringClip.KeepsItsLengthThoughTheTimeAfterABacklogHasExpired` is expected to fail.

@@ -51,5 +51,20 @@ TEST(ExpiringClip, KeepsItsLengthThoughAnOutageHasExpired) {
                      testing::HasSubstr(R"(mediaPresentationDuration="PT40.000000S")"));
 }
 
+// After a backlog without dates, each segment's time is half its length early until the clock has caught up.
+TEST(ExpiringClip, KeepsItsLengthThoughTheTimeAfterABacklogHasExpired) {
+  Fmp4Broadcast match(kShortLived());
+  const auto undated = [](AddSegment& each) {
+    each.date.reset();
+    each.aired = WallTime(each.number * 2s - std::min<Number>(each.number - 1, 8) * 1s);
+  };
+  match.publish(28, undated);
+  const auto [before, after] = heads_around_expiry(match);
+  EXPECT_THAT(before, testing::HasSubstr(R"(mediaPresentationDuration="PT48.000000S")"));
+  EXPECT_KNOWN_ISSUE("expiring-clip-moves", after,
+                     testing::HasSubstr(R"(mediaPresentationDuration="PT48.000000S")"),
+                     testing::HasSubstr(R"(mediaPresentationDuration="PT40.000000S")"));
+}
+
 }  // namespace
 }  // namespace tidewave::timeline
