@@ -43,17 +43,20 @@ std::deque<ListedCue> cues_of_last(Duration span, const timeline::Track& slots) 
 }
 
 // Whether it began a break that has had its stated length, so that the same words begin the next.
-bool has_run_out(const ListedCue& cue) {
-  std::string_view value = cue.marker->line;
+bool has_run_out(const timeline::Marker& marker, Duration age) {
+  std::string_view value = marker.line;
   if (!take_prefix(value, "#EXT-X-CUE-OUT:")) return false;
   const hls::Attributes attributes = hls::Attributes::parse(value).value_or(hls::Attributes());
   const double seconds = parse_number<double>(attributes.find("DURATION").value_or(value)).value_or(0);
-  return seconds > 0 && to_seconds(cue.age + kTolerance) >= seconds;
+  return seconds > 0 && to_seconds(age + kTolerance) >= seconds;
 }
 
-// Whether its date shows that the track never had its time, as when the backup is ahead.
+// Whether its date shows that the track never had its time, as when the backup is ahead. A date that is
+// further ahead than a source can be only shows a wrong clock.
 bool is_dated_after(const Slot& last, const PlaylistEntry& entry) {
-  return last.date && entry.date && *entry.date + entry.duration / 2 > *last.date + last.duration;
+  if (!last.date || !entry.date) return false;
+  const Duration ahead = *entry.date - *last.date - last.duration;
+  return -entry.duration / 2 < ahead && ahead <= kMostLag;
 }
 
 }  // namespace
@@ -96,6 +99,10 @@ void drop_cues_listed_by_others(const std::deque<ListedMarker>& listed,
     std::vector<ListedMarker> alike;
     std::ranges::copy_if(listed, std::back_inserter(alike),
                          [&, &its = style](const ListedMarker& one) { return style_of(*one.marker) == its; });
+    // Its words begin the next break by now. A more recent cue may be the one that a wrong clock has kept.
+    if (!alike.empty() && alike.back().age > kLongestAwaited &&
+        has_run_out(*alike.back().marker, alike.back().age))
+      alike.clear();
     std::ptrdiff_t& overlap = overlaps[style] = std::min(std::ssize(alike), std::ssize(markers));
     while (!std::equal(alike.end() - overlap, alike.end(), markers.begin(), repeats)) --overlap;
   }
@@ -125,7 +132,8 @@ void drop_cues_in_force(const timeline::Track& slots, const Period& takeover,
     if (style.empty() || superseded.contains(style)) return false;
     const auto last = std::find_if(listed.rbegin(), listed.rend(),
                                    [&](const ListedCue& cue) { return style_of(*cue.marker) == style; });
-    if (last != listed.rend() && last->period < takeover.id && *last->marker == marker && !has_run_out(*last))
+    if (last != listed.rend() && last->period < takeover.id && *last->marker == marker &&
+        !has_run_out(marker, last->age))
       return true;
     superseded.insert(style);
     return false;

@@ -15,6 +15,7 @@ void drop_listed_cues(const timeline::Track& slots, const Period& takeover,
 struct ListedMarker {
   const timeline::Marker* marker = nullptr;
   bool is_own = false;  // Else it came with a stand-in, or from another run.
+  Duration age{};       // From its segment's start to the end of the last that is no stand-in.
 };
 
 // Takes from the markers of passed entries those that the track has had from others. Every break may begin

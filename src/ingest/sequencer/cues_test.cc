@@ -181,6 +181,32 @@ TEST_F(CuesAtTakeovers, OfTheTimeThatABackupSkipsAreKeptOnce) {
   }
 }
 
+TEST_F(CuesAtTakeovers, BeginABreakInTheSkippedTimeWhenTheLastHasRunOutInTheSameWords) {
+  main.tags = backup.tags = {{10, "#EXT-X-CUE-OUT:8"}, {20, "#EXT-X-CUE-OUT:8"}};
+  play(20, 26, 2);
+  EXPECT_THAT(markers(), ElementsAre("10 #EXT-X-CUE-OUT:8", "20 #EXT-X-CUE-OUT:8"));
+}
+
+TEST_F(CuesAtTakeovers, AreNotRepeatedByABackupWhoseClockIsMinutesAhead) {
+  for (int number = 0; number < 36; ++number) {
+    constexpr auto kDate = "#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:{:02}:{:02}.000Z\n";
+    main.tags[number] = fmt::format(kDate, number / 30, number % 30 * 2);
+    backup.tags[number] = fmt::format(kDate, number / 30 + 2, number % 30 * 2);
+  }
+  for (Encoder* each : {&main, &backup}) {
+    each->tags[10] += "#EXT-X-CUE-OUT:8";
+    each->tags[14] += "#EXT-X-CUE-IN";
+  }
+  play(31, 36);
+  EXPECT_THAT(markers(), ElementsAre("10 #EXT-X-CUE-OUT:8", "14 #EXT-X-CUE-IN"));
+}
+
+TEST_F(CuesAtTakeovers, AreRepeatedByABackupThatIsFarBehind) {
+  main.tags = backup.tags = {{10, "#EXT-X-CUE-OUT:8"}, {14, "#EXT-X-CUE-IN"}};
+  play(20, 26, -7);
+  EXPECT_KNOWN_ISSUE("lagging-backups-own-cues", markers().size(), /*wanted=*/2U, /*today=*/4U);
+}
+
 TEST_F(CuesAtTakeovers, BeginABreakWhenTheLastHasRunOutInTheSameWords) {
   main.tags = backup.tags = {{6, "#EXT-X-CUE-OUT:6"}, {9, "#EXT-X-CUE-OUT:6"}};
   play(8, 14);

@@ -321,16 +321,18 @@ class SlotWriter {
   std::vector<timeline::Marker> take_markers(Pending& pending) {
     std::vector<timeline::Marker> markers = std::exchange(feed_->carried, {});
     std::deque<ListedMarker> listed;
+    Duration age{};
     for (Number number = slots().next - 1; !markers.empty() && slots().has(number); --number) {
       const Slot& slot = slots().at(number);
       // They were passed after its last own segment, however long ago that was.
       if (slot.kind == Slot::Kind::kSegment && slot.added + kMostLag < context_.now()) break;
+      if (age > 0s || slot.kind == Slot::Kind::kSegment) age += slot.duration;
       if (!slot.markers) continue;
       const Period* period = context_.period(slot.placement.discontinuity_sequence);
       const bool is_own =
           slot.kind == Slot::Kind::kSegment && period != nullptr && period->run == spot_.period.run;
       for (auto each = slot.markers->rbegin(); each != slot.markers->rend(); ++each)
-        listed.push_front({&*each, is_own});
+        listed.push_front({&*each, is_own, age});
     }
     drop_cues_listed_by_others(listed, markers);
     if (may_repeat_last_slot()) {
