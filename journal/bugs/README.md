@@ -111,6 +111,9 @@ Every developer, tester and reviewer that an entry names is a model.
 - [What a crowd still costs](crowds.md)
 - [One lost segment gave DASH an ad cue twice](cue-twice-after-a-lost-segment.md)
 - [Three ways in which a takeover lost or repeated an ad cue](cues-at-takeovers.md)
+- [A locked takeover lost sound that the backup had](locked-takeover-loses-sound.md)
+- [A locked source's quick restart skipped a segment that the backup had](restart-before-locked-backup.md)
+- [An MPD lost a break's end beside the next break's section](cue-in-beside-a-section.md)
 - [A router that had lost the shields sent newcomers to a dead edge](cut-off-router-guesses.md)
 - [dash.js waited 28 s if it joined as an event began](dash-at-kick-off.md)
 - [DASH dropped a segment at the end of a clear lead](dash-clear-lead.md)

@@ -224,6 +224,14 @@ Duration shown_in_parts(const Context& context) {
   return shown;
 }
 
+bool has_parts_short_of(const Context& context, Duration time) {
+  return std::ranges::any_of(context.program.tracks, [&](const auto& each) {
+    const timeline::Track& slots = context.slots(each.second);
+    const timeline::SegmentParts* open = timeline::open_segment(slots);
+    return open != nullptr && end_of(slots.newest()) + open->duration() + kTolerance < time;
+  });
+}
+
 bool close_open_segments(Context& context, Fate if_torn) {
   bool has_closed = false;
   for (const auto& [path, track] : context.program.tracks) has_closed |= close_whole_segment(context, path);

@@ -43,5 +43,7 @@ bool close_open_segments(Context& context, Fate if_torn);
 bool has_open_segments(const Context& context);
 // How long those parts last in the variant that has most.
 Duration shown_in_parts(const Context& context);
+// Whether the parts of any track's open segment end before that run time.
+bool has_parts_short_of(const Context& context, Duration time);
 
 }  // namespace tidewave::ingest::sequencer

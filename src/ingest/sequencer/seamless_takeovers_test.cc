@@ -43,6 +43,22 @@ TEST_F(LockedTakeovers, RepeatNothingIfOnlyTheBackupHasLostThatTime) {
   EXPECT_THAT(listing("v"), HasSubstr("main.1:v:10 | backup.1:v:14 "));
 }
 
+TEST_F(LockedTakeovers, GoBeforeARestartOnlyIfThatSkipsWhatTheBackupHas) {
+  is_locked = true;
+  for (const auto& [restart, backups, sequel] : {std::tuple(12, 12, "backup.1:v:10 backup.1:v:12 "),
+                                                 {10, 12, "main.2:v:10 main.2:v:12 "},
+                                                 {12, 5, "main.2:v:12 main.2:v:14 "}}) {
+    channel = fmt::format("restart{}-{}", restart, backups);
+    settings.defaults.sources = {"main", "backup"};
+    reconfigure();
+    play("main.1", 0, {{.name = "v", .lengths = "2*5", .delay = 1.5}});
+    play("backup.1", 0, {{.name = "v", .lengths = fmt::format("2*{}", backups), .delay = 1.6}});
+    play("main.2", restart, {{"v", "2*6"}});
+    finish();
+    EXPECT_THAT(listing("v"), HasSubstr(fmt::format("main.1:v:8 | {}", sequel))) << channel;
+  }
+}
+
 // As ffmpeg's do, the timestamps of each begin at its start.
 TEST_F(LockedTakeovers, GoByDatesIfTheEncodersBeganAtDifferentTimes) {
   for (const auto& [main, backup] : {std::pair{0, 10}, {10, 0}, {0, 70}}) {

@@ -129,7 +129,7 @@ class Chooser {
     }
     const auto restart = first_start([&](const Run& run) { return follows(run, *air_); });
     if (has_more(!restart) || (restart && awaits_uploads(*restart->run))) return std::nullopt;
-    if (restart) return restart;
+    if (restart) return takeover_before(*restart).value_or(*restart);
     return context_.reached(health_.variants_silent) ? takeover() : std::nullopt;
   }
 
@@ -229,6 +229,23 @@ class Chooser {
            !context_.reached(std::min(health_.variants_silent, given_up_at()));
   }
 
+  // A locked backup goes before a restart if it has the segments that the restart would skip.
+  std::optional<Choice> takeover_before(const Choice& restart) const {
+    if (!restart.run->rules.locked_encoders || rank_of(*air_) < 0) return std::nullopt;
+    const std::optional<Duration> edge = locked_edge(context_, *restart.run);
+    if (!edge || restart.start <= *edge + std::max(health_.usual / 2, shown_in_parts(context_) + kTolerance))
+      return std::nullopt;
+    for (Run* run : candidates_) {
+      if (run->start.source == air_->start.source || has_successor(*run) ||
+          may_lack_pictures(context_, *run) || context_.reached(alive_until(state_, *run)) ||
+          !locked_edge(context_, *run))
+        continue;
+      const std::optional<Duration> start = continuation(*run);
+      if (start && pictures_at(*run, *start)) return Choice{run, Cause::kTakeover, *start};
+    }
+    return std::nullopt;
+  }
+
   std::optional<Choice> takeover() const {
     // When only the variants have stopped, the input may be late in both encoders.
     const bool may_be_late = !context_.reached(health_.all_silent);
@@ -282,16 +299,24 @@ class Chooser {
     });
   }
 
+  // A variant's segment that is ready, and begins at that time.
+  std::optional<SegmentTimes> pictures_at(const Run& run, Duration start) const {
+    for (const auto& [path, feed] : feeds_of(run)) {
+      const auto next = is_main(run, path) ? first_ready(feed, start) : std::nullopt;
+      if (next && agree(next->start, start)) return next;
+    }
+    return std::nullopt;
+  }
+
   // Where a run that stood by takes up from the one on air, if it has that segment yet.
   std::optional<Duration> continuation(const Run& run) const {
     if (auto same_time = run.rules.locked_encoders ? locked_edge(context_, run) : std::nullopt) {
-      // Viewers may have had all of that segment as parts.
+      // Viewers may have had all of that segment as parts. If a rendition's stop short, all repeat it.
       const Duration shown = shown_in_parts(context_);
-      const auto is_shown = [&](const auto& each) {
-        const auto next = is_main(run, each.first) ? first_ready(each.second, *same_time) : std::nullopt;
-        return next && agree(next->start, *same_time) && agree(next->duration, shown);
-      };
-      if (std::ranges::any_of(feeds_of(run), is_shown)) *same_time += shown;
+      const std::optional<SegmentTimes> next = pictures_at(run, *same_time);
+      if (next && agree(next->duration, shown) &&
+          !has_parts_short_of(context_, context_.live_edge(true) + shown))
+        *same_time += shown;
       const auto has_it = [&](const auto& each) {
         return is_main(run, each.first) && first_ready(each.second, *same_time);
       };

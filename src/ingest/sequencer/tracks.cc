@@ -16,6 +16,7 @@
 #include "ingest/sequencer/slots.h"
 #include "ingest/sequencer/sources.h"
 #include "timeline/gaps.h"
+#include "timeline/parts.h"
 
 namespace tidewave::ingest::sequencer {
 namespace {
@@ -185,6 +186,15 @@ class Cursor {
     return std::clamp(end_of(slots.at(number)) + gaps, reach_, reach_ + kTolerance);
   }
 
+  // Whether a locked source may have the rest of the segment that the track's last slot has only some parts
+  // of.
+  bool completes_torn_segment(const SegmentTimes& mark) const {
+    const timeline::Track& slots = context_.slots(*track_);
+    return is_locked(*period_) && timeline::parts_of(slots, slots.next - 1) != nullptr &&
+           slots.newest().duration + kTolerance < mark.duration &&
+           mark.end() > std::max(reach_, period_->start) + kTolerance;
+  }
+
   bool is_old(const SegmentTimes& mark) const {
     // Viewers have seen its start in a stand-in, and the same variant has the rest.
     if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kStandIn &&
@@ -212,7 +222,7 @@ class Cursor {
                           : agree(twin->placement.start, mark.start))
         return false;
     }
-    if (mark.start + kTolerance >= reach_) return false;
+    if (mark.start + kTolerance >= reach_ || completes_torn_segment(mark)) return false;
     // Players add up lengths, so one that lies across the start is taken if that leaves the track nearer to
     // the others. If only its arrival has placed it, it may not lie across the start at all.
     const Duration owed = feed_->doubted ? std::max<Duration>(shortfall_, 0s) : shortfall_;

@@ -382,6 +382,37 @@ TEST(Parts, AreNotRepeatedByALockedBackupWhenPlaylistsAreLost) {
   }
 }
 
+TEST(Parts, ThatADeadEncoderNeverSentComeFromALockedBackup) {
+  struct Case {
+    std::array<Duration, kChunkedRenditions> lags;
+    Duration death;
+    std::array<std::string, kChunkedRenditions> listed;
+  };
+  for (const auto& [lags, death, listed] : {
+           Case{{0ms, 60ms, 120ms}, 8030ms, {"12-15* | 12-15", "12-14* | 12-15", "12-14* | 12-15"}},
+           Case{{0ms, 60ms, 120ms}, 8090ms, {"12-15* | 12-15", "12-15* | 12-15", "12-14* | 12-15"}},
+           Case{{0ms, 60ms, 120ms}, 8200ms, {"12-15* | 16-19", "12-15* | 16-19", "12-15* | 16-19"}},
+           Case{{120ms, 60ms, 0ms}, 8030ms, {"12-14* | 12-15", "12-14* | 12-15", "12-15* | 12-15"}},
+           Case{{1200ms, 1200ms, 0ms}, 9600ms, {"12-15 | 16-19", "12-15 | 16-19", "16-18* | 16-19"}},
+       }) {
+    PartsRig rig({.low_latency = true, .locked_encoders = true});
+    ChunkedEncoder::Options options = rig.direct();
+    options.lags = lags;
+    if (death < 9s) options.lost_playlists = {{0, 3}, {1, 3}, {2, 3}};
+    auto main = rig.start(options);
+    rig.world.run_for(200ms);
+    options = rig.direct(Way::kCopies, "backup");
+    options.lags = lags;
+    const auto backup = rig.start(options);
+    rig.world.run_for(death - 200ms);
+    main.reset();
+    finish(rig, *backup, 18s - death);
+    for (std::size_t rendition = 0; rendition < kChunkedRenditions; ++rendition)
+      EXPECT_THAT(rig.listed(rendition), HasSubstr(listed[rendition]))
+          << to_seconds(death) << ' ' << rendition;
+  }
+}
+
 TEST(Parts, BesideADiscontinuityLoseOnlyWhatWasLost) {
   for (const int lost : {3, 4}) {
     PartsRig rig;
