@@ -21,3 +21,5 @@ A whole fix would carry each switch's surplus on to the next.
 **Test.** `Parts.MakeASwitchRepeatNoMoreThanASegment`. `Parts.AddNoTimeOverManySwitches` is an expected failure.
 
 **Cost.** Such a switch comes one segment later. The longest pause in the listing stayed the same in all 18 timings.
+
+**The test's 5 s are not the worst.** On one commit that changed only caches and the upload queue, the same switches added 7.7 s, and a few commits later 5.0 s again. The likely cause is the case of encoders that cut exactly half a segment apart: the network's random delays then decide whether a switch skips or repeats. That has not been traced.
