@@ -121,6 +121,8 @@ That is flat. The rest was waiting, which a trace showed:
 | Listening, the middle one | 376; 318; 342 | 311; 470; 324 |
 | **Ready, the middle one** | 1,524; 1,368; 1,822 | 819; 837; 845 |
 | Ready, the last | 1,723; 1,722; 2,204 | 844; 837; 934 |
+| **Ready, the middle one, as finally kept** | 1,486; 1,363; 1,276 | 766; 931; 872 |
+| Ready, the last, as finally kept | 1,634; 1,693; 1,905 | 990; 934; 983 |
 | The region's two shields are ready | 1,505; 1,630; 1,894 | 1,556; 1,596; 1,781 |
 | Ready, the middle one, with packets of 60,000 bytes | 1,194; 1,363 | 616; 826 |
 | The same, when only the edges start | 634; 434 | 742; 465 |
@@ -133,7 +135,7 @@ an edge whose region's shields have no timeline is fresh after one round trip, h
 - **A stand-in only after both own shields had refused.** When answers took 600 ms, edges were fresh after 870 ms, and not 600.
 - **Ending a neighbour's trial at its first refusal.** Members then stayed relays for 800 ms, and fetched a segment from the shields.
 - **Turning to a shield as soon as a neighbour refuses,** since a member needs one for its snapshot in any case. After such a start, a member behind a full uplink refused live viewers, in five runs of six, and in none without it.
-  Why was not traced. It is in 6595f926, and the table above was measured with it. Without it a member turns to a shield once a relay is ready, or after 400 ms.
+  Why was not traced. It is in 6595f926, and the table's other rows were measured with it. Without it a member turns to a shield once a relay is ready, or after 400 ms.
 - **Waiting alone raised the peak** of first calls at a returning shield from 63 to 82 a second. That was the sprints, which the early search had hidden. With them mended it is 68, and 14 at a survivor.
 
 **Not done.**
