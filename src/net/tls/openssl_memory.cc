@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <openssl/crypto.h>
+#include <sanitizer/asan_interface.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -69,6 +70,7 @@ OpenSslFreeLists::~OpenSslFreeLists() {
 
 void* OpenSslFreeLists::List::pop(std::size_t size) {
   bytes -= size;
+  ASAN_UNPOISON_MEMORY_REGION(first, malloc_usable_size(first));
   return std::exchange(first, *static_cast<void**>(first));
 }
 
@@ -85,6 +87,8 @@ void OpenSslFreeLists::free(void* block, std::size_t size) {
   List& list = lists_[index];
   *static_cast<void**>(block) = std::exchange(list.first, block);
   list.bytes += block_size_of(index);
+  // So that AddressSanitizer still sees a use after this.
+  ASAN_POISON_MEMORY_REGION(static_cast<void**>(block) + 1, size - sizeof(void*));
 }
 
 }  // namespace tidewave::net
