@@ -81,7 +81,7 @@ The stage then failed in one of three runs on a busy machine. Its real-time test
 
 | Test | Why it was wrong | Now |
 |---|---|---|
-| `EdgeSending.DeliversEveryByte` | It looked for over 64 KiB unsent in the kernel. A thread that waits 100 ms for a core finds that all has left | It looks for one write of over 128 KiB, which no wait can hide. The pacing that it guards against wrote 64 KiB at a time, and today's smallest first write was 202 KiB |
+| `EdgeSending.DeliversEveryByte` | It looked for over 64 KiB unsent in the kernel. A thread that waits 100 ms for a core finds that all has left | Each reply must have a write of over 128 KiB, which no wait can hide, and the queue must be seen in one of the four. A second reader (a model) found the write alone slightly weaker. The pacing that it guards against wrote 64 KiB at a time, and today's smallest first write was 202 KiB |
 | Three of `Newcomers` | A hundred sanitized handshakes took longer than the server's 10 s for one, which these tests are not about | The fixture lifts that limit. The test of the limit sets its own |
 | `Meter.MissesNothingOfALoadOfKnownCost` | Its load worked for 2 ms and slept for 2, so it took under a tenth of the time if it woke late | The load works for as long as it has slept. The test is unchanged |
 

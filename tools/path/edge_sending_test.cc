@@ -1,6 +1,9 @@
 // The edge's way of sending, with its acknowledgement filter, over the path.
 #include <gtest/gtest.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,6 +45,23 @@ double tcp_counter(std::string_view wanted) {
   return -1;
 }
 
+// What the kernel holds and has not yet sent, of this process's connections on port 80.
+int unsent_in_kernel() {
+  constexpr int kDescriptors = 128;
+  int total = 0;
+  for (int descriptor = 0; descriptor < kDescriptors; ++descriptor) {
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    int unsent = 0;
+    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+        address.sin_family == AF_INET && ntohs(address.sin_port) == 80 &&
+        ioctl(descriptor, SIOCOUTQNSD, &unsent) == 0) {
+      total += unsent;
+    }
+  }
+  return total;
+}
+
 struct Case {
   const char* name;
   LinkMix links;
@@ -75,6 +95,7 @@ TEST_P(EdgeSending, DeliversEveryByte) {
   {
     const Namespace::Entered among_viewers((*path)->viewers());
     net::PooledTransport viewer(loop, "");
+    int most_unsent = 0;
     for (int i = 0; i < 4; ++i) {
       std::optional<Result<http::Response>> reply;
       const Handle call = viewer.send({"127.0.0.1", 80}, {.target = "/", .timeout = 60s},
@@ -84,6 +105,7 @@ TEST_P(EdgeSending, DeliversEveryByte) {
       const auto has_come = [&] {
         const std::uint64_t before = std::exchange(written, (*server)->stats().bytes_sent);
         largest_write = std::max(largest_write, written - before);
+        most_unsent = std::max(most_unsent, unsent_in_kernel());
         return reply.has_value();
       };
       ASSERT_TRUE(loop.run_until(has_come, 90s));
@@ -92,6 +114,8 @@ TEST_P(EdgeSending, DeliversEveryByte) {
       EXPECT_GT(largest_write, 128 << 10);
       ASSERT_TRUE(reply && *reply && (*reply)->body.view() == segment.text);
     }
+    // One reply's queue can be gone before a thread that waits for a core looks at it.
+    EXPECT_GT(most_unsent, 64 << 10);
   }
   const double processed = tcp_counter("TCPPureAcks") + tcp_counter("TCPHPAcks");
   const auto sent = static_cast<double>((*path)->take_counts().returned);
