@@ -142,7 +142,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [The direct transport](direct-transport.md)
 - [The direct transport's TCP](direct-tcp.md)
 - [Dropping the direct transport's redundant acknowledgements](thinning-acks.md)
-- [An edge core, again: 2.5 times nginx](edge-core.md)
+- [An edge core, again: the cipher and cache misses](edge-core.md)
 - [What the direct transport does when its host is in the way](direct-safety.md)
 - [A broker keeps the direct transport's capabilities](direct-broker.md)
 - [Cheaper TLS handshakes](tls-handshakes.md)

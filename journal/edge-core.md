@@ -1,7 +1,7 @@
-# An edge core, again: 2.5 times nginx
+# An edge core, again: the cipher and cache misses
 
 **The problem.** At b94c155a the direct transport admitted 2.12 times what nginx carries, with one round of 1.58, and the default 1.29. The aims were 2.5 with no round under 2, and 1.5.
-**Direct now has 2.52, and its worst round 2.26. The default has 1.39, which misses its aim.** Both figures need ipsec-mb 2.0 on their processor, and Debian 12 lacks that. The image carries it.
+**Direct now has 2.52, and its worst round 2.26. The default has 1.39, which misses its aim.** Both figures need ipsec-mb 2.0 on their processor, and Debian 12 lacks that. The image carries it. **Without it direct had 1.83, which is no gain.**
 
 ## The climbs
 
@@ -19,7 +19,18 @@ tidewave bench --measure capacity --rounds 1 --seconds 4 --edge-cores 2 --load-c
 | 3 | 1,359; 94% | 3,068; 79% | 1,891; 84% | 2.26 and 1.39 |
 
 Direct's tick took 501 to 530 µs, and the default's 872 to 912. Five climbs ended at a refusal. The default's second fell behind at 1,735 viewers, 99% busy, one step after 75%. That was not traced.
-No climb was run without ipsec-mb 2.0, or of nginx with the XDP program, or of the former program on that machine.
+
+The same program without ipsec-mb 2.0, so with libgcrypt, on another such machine:
+
+| Viewers; busy | nginx | nginx with our XDP program | Direct | Times each |
+|---|---|---|---|---|
+| Round 1 | 1,200; 88% | 1,477; 90% | 2,419; 81% | 2.02 and 1.64 |
+| 2 | 1,375; 99% | 1,521; 91% | 2,518; 77% | 1.83 and 1.66 |
+| 3 | 1,368; 94% | 1,265; 87% | 2,228; 79% | 1.63 and 1.76 |
+
+b94c155a had admitted 2,433, 2,204 and 2,616 on a third machine. **So on Zen 3 no climb shows a gain from dropping acknowledgements or prefetching connections.** Only the profiles on Zen 4 do.
+A tick took 615 to 708 µs here. That is about 150 more than with the library, of which the cipher explains about 100. The rest may be the machine.
+The former program was on neither machine, and the default did not climb without the library. Across the two machines, direct with the library has 2.2 times the viewers of nginx with XDP, and the default 1.3.
 
 ## Each change by itself
 

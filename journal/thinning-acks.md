@@ -3,7 +3,7 @@
 **The problem.** A tick brings 163 acknowledgements. XDP looked each one's connection up and copied it to the loop, which parsed it and ran TCP on it. By profile that was about a sixth of a tick.
 The cost is mostly cache misses, since a megabyte of video passes through the core between two of them. [A first try](direct-transport.md#thinning-acknowledgements-gained-nothing-that-we-could-show) could show no gain on a busy machine.
 
-**The decision.** After each run, and each acknowledgement that it reads, the loop writes a range into a table that XDP shares. XDP drops bare acknowledgements in that range before it looks anything else up. It saved 55 of 820 µs a tick.
+**The decision.** After each run, and each acknowledgement that it reads, the loop writes a range into a table that XDP shares. XDP drops bare acknowledgements in that range before it looks anything else up. By profile on Zen 4 it saved 55 of 820 µs a tick. [Climbs on Zen 3](edge-core.md#the-climbs) were too coarse to show that.
 
 | Option | |
 |---|---|
