@@ -14,7 +14,7 @@ Tickets do not work across sites, so a guest looked like a newcomer, and newcome
 
 ## The fix
 
-1. **A hello cannot show that its client is playing, but the connections before it do.** While most of the last 16 began with a session's request, the oldest goes first. One that could not be playing within 1.7 s, counting four of its round trips, is passed over. A crowd of newcomers still goes newest first.
+1. **A hello cannot show that its client is playing, but the connections before it do.** While most of the last 16 began with a session's request, the oldest goes first. One that could not be playing within 1.3 s, counting four of its round trips, is passed over. A crowd of newcomers still goes newest first.
 2. Guests' handshakes are made in runs of 10 ms while no request waits, so that both they and the requests come in batches.
 3. **An edge's `spare` is no more than it can greet in 3 s,** by the time that its last 200 connections took, with their waits for a core, and less those that are queueing. Backups are drawn by `spare`, and `status` and `plan` add it up.
 4. A guest's handshake no longer counts as a lasting cost of playing. It had made a backup seem full, and so offer nothing, just while it was taking guests.
@@ -29,6 +29,14 @@ The machine was shared, and a viewer cost 46 µs a second where the tester's had
 | Oldest first, passing over at 1.7 s | 0 | 1,449 | 1,803 |
 | **The same in runs of 10 ms** | 0 | 927 | 1,624 and 1,781 |
 | Also before playing viewers, until those have queued for 0.4 or 0.5 s | | 841 | 2,260 |
+
+**1.3 s and not 1.7.** By the arithmetic the later limit saves 7% more. But it leaves 0.3 s for a late client and a slow loop, and beyond that every handshake is wasted. With 7,000 guests beside 5,000, on a machine that had grown slower still, the two could not be told apart:
+2,111 and 1,543 stalled at 1.7 s, 2,039 and 1,666 at 1.3 s, 1,383 at 1 s, and 3,636 before. Under 15 handshakes were wasted in each.
+
+**The tester's own load has not passed,** and was never played on a quiet machine. With the backups taking 0.6 to 0.85 cores afterwards, where the tester's took a half, 511, 3,315 and about 5,200 of 9,000 stalled, against 4,286 in the one run before. Two more runs had no verdict, for want of room.
+With 5,500 beside 4,000, and 1.3 s, it was 115, none and 568. Without TLS nobody stalled.
+
+With the library, and backups of a quarter of a core, 1,606 of about 3,000 stalled against 1,779, in one run each. Pings fell from 4,774 to 2,048, and hedges and retries from 7,652 to 6,002.
 
 ## What lost
 

@@ -28,6 +28,11 @@ One run each, on a shared machine, so the loads differ. Half of the moved player
 | Also: playlists queue once, and guests do not make their host seem full. It moved up to 2,400 a second, and some waited 1.7 s there | 0.71 | 1,425 of 13,134 |
 | **Also: the pace falls as handshakes queue** | 0.62 | 0 of 11,000 |
 | The same, but one of the three had 6,150 viewers, and was left with 37% of the time that they needed | 0.67 | 4,716 of 13,500 |
+| **Also: a queue that guests have made stops a host's offer for 0.25 s, and not 3** | 0.63, 0.65 and 0.67 | 0 of 10,500, 10,500 and 9,921 |
+| The same with the tester's number of viewers | 0.70, 0.72 and 0.75 | 4 of 12,986, 1,485 of 13,026, and 92 of 12,138 |
+| The same with all six edges in one site | 0.65 | 0 of 11,226 |
+
+With no loss, nobody was moved. At full size, one of two sites with 400 viewers in all kept 35% of what it was sending. Before, 92 stalled and 78% of the bits came. Now none did, and 94% came.
 
 **What stands in the way.** A player asks twice in 2 s, and leaves after 2 s of silence. So an edge that is left with under half of what its requests need has a queue that times players out, unless enough have gone within about 3 s. It can move a viewer only when it reads its playlist request, and each move costs the other site a handshake.
 
