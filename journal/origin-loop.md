@@ -141,6 +141,8 @@ Shields use the same workers. This may be why four busy virtual cores carried on
 - **Counting the interval as commit time.** The window then took its own delay for distance, never narrowed, and starved origins made 6 to 9 entries a second, with 11 to 13 campaigns. Now the interval only raises the window's ceiling.
 - **A window of at least 192** in its place also changed how idle origins take a burst, which a test of priority showed.
 - **Waiting between entries while uploads queue.** A window of 12 with 20 ms between entries passes 500 uploads a second. In virtual time the loops then stood half idle.
+- **Leaving the third copy to one origin alone.** Under a false header that origin may have no upload, so only repair made the copy. One of 800 seeds with busy origins found that (`--sent-to-all`, 95000077).
+  Now an origin that has had to send the bytes to one peer sends them to the other at once, and the second origin sends them too after a fifth offer. The simulator's origins are never busy, so those seeds ran with a patch that says they are.
 - **That the heap's growth blocked the loop.** A top pad of 64 MiB changed nothing. It was the condition variable.
 - **glibc's tunables.** Without fast bins, allocation went from 16% to 18% of the profile. A thread cache of 2,000 gave 12%, in a run that was overloaded, but only the environment can set it.
 

@@ -90,6 +90,13 @@ TEST_F(OfferedCopies, AnOriginThatIsLeftOutGetsTheBytesOnce) {
   EXPECT_EQ(synced_copies(), 3);
 }
 
+TEST_F(OfferedCopies, AFalseHeaderDoesNotPutOffTheCopyOfAFartherOrigin) {
+  trio.world.link(trio.host(0), trio.host(1)).delay = 30ms;
+  send(0);
+  trio.world.run_for(400ms);
+  EXPECT_EQ(synced_copies(), 3);
+}
+
 TEST_F(OfferedCopies, AFalseHeaderWithAnOriginDownStillGivesTwoCopies) {
   trio.host((trio.leader() + 1) % kOrigins).kill();
   send(trio.leader());

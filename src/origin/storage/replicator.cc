@@ -141,13 +141,14 @@ void Replicator::answered(std::size_t peer, const Transfer& transfer, const Resu
   }
 }
 
-// A peer that lacks only the third copy of what was sent to all is probably just late, and the bytes from
-// both others would treble its load. So it is asked again, and then gets them from the origin after it alone.
+// A peer that lacks only the third copy of what the other two were sent is probably just late, and the bytes
+// from both would treble its load. So it is asked again, and the origin after it is the first to give up.
 void Replicator::hear_of_lack(std::size_t peer, const Shared& upload) {
-  const bool is_late = upload->is_expected_by(peer) && !upload->done;
-  if (!is_late || ++upload->offers_missed == kMostOffers) {
-    if (is_late && (peer + 1) % kOrigins != self_) return;
+  const bool is_late = upload->is_expected_by(peer) && !upload->done && !upload->has_sent_bytes;
+  const int most_offers = kMostOffers + ((peer + 1) % kOrigins == self_ ? 0 : 1);
+  if (!is_late || ++upload->offers_missed == most_offers) {
     upload->may_hold[peer] = false;
+    upload->has_sent_bytes = true;
   }
   copy_to(peer, upload);
 }

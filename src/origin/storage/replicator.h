@@ -52,7 +52,8 @@ class Replicator {
     Handle timeout;
     Bytes list_of_parts;  // Empty if it has none.
     bool is_sent_to_all = false;
-    int offers_missed = 0;       // Of the third copy.
+    int offers_missed = 0;  // Of the third copy.
+    bool has_sent_bytes = false;
     MemoryTally::Charge charge;  // In `third_copies_`.
     // The last call to each peer that it was in.
     std::array<std::pair<Queue*, std::uint64_t>, kOrigins> carried_by{};
