@@ -111,6 +111,8 @@ So shares of a profile count for more than shares of a core. Every channel has s
 | 512 tiny | 72%; 5.8 s, with no channel within 1 s | 77%; 2.1 s, with 399 within 1 s, after steps 1 to 8 |
 | 128 tiny with low latency | 69%; 583 ms | 59%; 177 ms, likewise |
 | 160 full size, on 24 busy cores | 31%; 4.8 s, and 3 campaigns | 40%; 673 ms, and none. A second run, under a tracer, took 4.6 s |
+| 256 full size, on 24 cores, with a load average of 64. Each run had 4 s | 67%; 798 ms; 59 | 72, 71 and 76%; 90, 143 and 171 ms; 48, 46 and 47. The last was being profiled |
+| 512 tiny, on five cores at that load | | 69%, and waiting for a core for 22%. 351 channels were within 1 s, and the rest were refused |
 
 **The limit.** At 256 channels an origin answers 1,536 uploads a second, and the leader decides 4,608 facts. Each upload needs a receive and a send, about 15 µs here, and each file two hand-overs to the disk. That is 5% of a core.
 With the estimate above of 10 µs a request and 5 µs a fact it comes to 9%. So the leader is still about five times its limit on this machine.
@@ -151,4 +153,5 @@ Shields use the same workers. This may be why four busy virtual cores carried on
 With 384 tiny channels the leader's profile is flat but for one thing: **deciding and decoding facts is 32%,** which is also how much more it does than a follower. Allocation is 17%, spread over everything, and the kernel 20%.
 Deciding on another thread would need a ledger that does not change meanwhile, and its notes are mutable, with a cache that even reading fills. It was not built.
 With low latency a follower alone is at 40% with 128 channels, as a segment is five files and fifteen facts. So 256 need parts that share a file, or a quicker core than these busy ones.
+At full size the largest items are unmapping and trimming the bodies that shields have fetched, 12% of the loop, and waking workers, 8%. Letting go of a body on the worker that sent it is the next thing to try.
 A follower also sends all its waiting facts in each message, which costs the leader 3% to decode and free.
