@@ -64,6 +64,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [An origin that may have forgotten](origin-catching-up.md)
 - [Setting a lost origin aside](set-aside.md)
 - [Origins in three regions](origin-distance.md)
+- [Fewer crossings for a segment](pipelined-commits.md)
 - [An origin's memory](origin-memory.md)
 - [Less work on an origin's loop](origin-loop.md)
 - [Overload at the origins](origin-overload.md)

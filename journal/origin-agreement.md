@@ -4,7 +4,7 @@
 
 Three origins must agree on one log, and one that is paused, killed, slow to sync, half cut off or rolled back
 may cost under 1 s of publishing. The stream may arrive at all three, and they may be 80 ms apart. An entry is a
-decision on the ledger before it, so only one can be under way.
+decision on the ledger before it, so at first only one could be under way. [Later](pipelined-commits.md) the leader learned to decide ahead.
 
 ## Options
 

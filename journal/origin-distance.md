@@ -31,7 +31,7 @@ A packager that awaits each reply needs at least two, as each reply means that a
 | Its name is committed | In the same | 1, and up to 1 for the entry under way |
 | The playlist is committed | 1 | The same |
 
-That is three to five, and 356 ms is five. Two ways down were not built:
+That is three to five, and 356 ms is five. Two ways down were not built then, and the first [has been since](pipelined-commits.md):
 
 - Several entries under way would save up to two. Each is a decision on the ledger before it, so the leader would need a speculative ledger, and a change of leader several open positions.
 - Sending the name with the bytes would save one, if a vote waited for the bytes. Then one large upload would hold up every channel's entry.

@@ -302,9 +302,11 @@ void meet_deadline(Draft& draft, const std::string& name) {
 
 Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays,
-                const WantedWindows& wanted) {
-  const timeline::State leveled = at_wanted_level(ledger.state(), facts);
+                const WantedWindows& wanted, const Uncommitted* uncommitted) {
+  const timeline::State& before = uncommitted ? uncommitted->state : ledger.state();
+  const timeline::State leveled = at_wanted_level(before, facts);
   Draft draft{ledger.notes(), clock, at_first_level(leveled), clocks, delays, wall_time};
+  if (uncommitted) draft.edits = uncommitted->edits;
   Decision decision;
   for (const IngestRequest& fact : facts) {
     // An event's rewind window cannot grow once it has ended.
@@ -326,7 +328,7 @@ Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, Stre
   // A sweep reads a channel's whole window, so channels take turns in groups.
   const auto is_swept = [&](std::size_t nth_channel) {
     const Duration offset = static_cast<int>(nth_channel / 32) * 150ms;
-    return clock + offset >= next_sweep(ledger.state().clock() + offset);
+    return clock + offset >= next_sweep(before.clock() + offset);
   };
   // A copy, as raising a window replaces the state.
   const timeline::State unswept = draft.state;
@@ -339,14 +341,16 @@ Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, Stre
   for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept, raised))
     draft.add(std::move(change));
 
+  if (uncommitted) drop_repeats(draft.edits, uncommitted->edits);
   const auto deadline = ledger.next_deadline();
-  const auto new_level =
-      leveled.level() > ledger.state().level() ? std::optional(leveled.level()) : std::nullopt;
-  if (new_level || !draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {
-    decision.record = {ledger.state().next_entry(clock, wall_time, std::move(draft.changes), new_level),
+  const auto new_level = leveled.level() > before.level() ? std::optional(leveled.level()) : std::nullopt;
+  if (uncommitted || new_level || !draft.changes.empty() || !is_empty(draft.edits) ||
+      (deadline && *deadline <= clock)) {
+    decision.record = {before.next_entry(clock, wall_time, std::move(draft.changes), new_level),
                        encode_notes(draft.edits), clocks};
   }
   decision.notices = std::move(draft.notices);
+  decision.edits = std::move(draft.edits);
   return decision;
 }
 

@@ -20,12 +20,20 @@ struct Decision {
   std::optional<Record> record;
   std::vector<IngestResult> verdicts;  // One for each fact.
   std::vector<Notice> notices;         // For Gateway::report(), once the record is committed.
+  NoteEdits edits;                     // Those of the record, for Uncommitted.
 };
 
-// `clock` must not be below the ledger's. Gives a record whenever the ledger's deadline has come.
+// What the records that are still under way will make of a ledger.
+struct Uncommitted {
+  timeline::State state;
+  NoteEdits edits;
+};
+
+// `clock` must not be below the ledger's. Gives a record whenever the ledger's deadline has come. With
+// `uncommitted`, the record follows those records, and always exists.
 Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, timeline::StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays = {},
-                const WantedWindows& wanted = nullptr);
+                const WantedWindows& wanted = nullptr, const Uncommitted* uncommitted = nullptr);
 
 // A record that only moves the clock on.
 Record empty_record(const Ledger& ledger, timeline::StreamClock clock, WallTime wall_time);

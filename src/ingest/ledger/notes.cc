@@ -77,6 +77,24 @@ void absorb(NoteEdits& edits, NoteEdits later) {
   });
 }
 
+void drop_repeats(NoteEdits& edits, const NoteEdits& earlier) {
+  for_each_table(edits, earlier, [](auto& table, const auto& older) {
+    for (const auto& [key, note] : older) {
+      if (const auto same = table.find(key); same != table.end() && same->second == note) table.erase(same);
+    }
+  });
+}
+
+void Notes::add_forgotten(NoteEdits& edits, StreamClock clock) const {
+  for (auto& [key, name] : edits.names) {
+    if (name && name->due <= clock) name.reset();
+  }
+  for (const auto& [due, key] : names_due_) {
+    if (due > clock) break;
+    edits.names.try_emplace(key);
+  }
+}
+
 void Notes::apply(NoteEdits edits, StreamClock clock) {
   for (const auto& [key, name] : edits.names) unpack_with(key);
   old_names_.advance(clock);

@@ -102,6 +102,8 @@ using NoteEdits = Tables<Edits>;
 
 bool is_empty(const NoteEdits& edits);
 void absorb(NoteEdits& edits, NoteEdits later);
+// Leaves only the edits that `earlier` does not make too.
+void drop_repeats(NoteEdits& edits, const NoteEdits& earlier);
 
 class Notes {
  public:
@@ -112,6 +114,8 @@ class Notes {
 
   // Also forgets the names that are due at `clock`, and packs others.
   void apply(NoteEdits edits, StreamClock clock);
+  // Adds to `edits` the removal of each name that apply() would forget with them.
+  void add_forgotten(NoteEdits& edits, StreamClock clock) const;
   // The edits that make these notes from none.
   NoteEdits all() const;
   // The same, but for old_names().

@@ -33,8 +33,8 @@ std::vector<config::NodeConfig> edges_in_journal(const config::Cluster& cluster,
   if (!content) return {};
   origin::CommittedLog log(0);
   std::ignore = log.load(*content);
-  // The last entry may have been acknowledged, though no journal has it as committed.
-  if (!content->hard_state.proposal.empty()) std::ignore = log.append(content->hard_state.proposal);
+  // The last entries may have been acknowledged, though no journal has them as committed.
+  log.append_accepted(content->hard_state);
   config::Cluster joined{.admin_key = cluster.admin_key};
   set_joined_edges(joined, *log.state().membership());
   const std::size_t members = joined.nodes.size();

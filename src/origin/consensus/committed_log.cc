@@ -49,6 +49,14 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   return decoded;
 }
 
+bool CommittedLog::append_accepted(const HardState& hard_state) {
+  const Position before = position();
+  for (const Bytes& entry : hard_state.accepted_after(before)) {
+    if (!append(entry)) break;
+  }
+  return position() > before;
+}
+
 // An origin is silent while it reads or stores a large snapshot. If the entries of that time were dropped, it
 // would need the next, for ever. So they stay for as long as they are less to copy than a snapshot.
 bool CommittedLog::keeps_oldest() const {

@@ -27,6 +27,9 @@ class CommittedLog {
 
   // Applies an encoded LogEntry. Changes nothing if it fails.
   Result<LogEntry> append(const Bytes& entry);
+  // Applies the entries that an origin with this log has only accepted, as far as they fit. False if none
+  // does.
+  bool append_accepted(const HardState& hard_state);
   // Replaces the ledger with a journal's, as far as its entries apply. Fails, and changes nothing, if its
   // snapshot cannot be read.
   enum class Loaded { kAll, kUpToOneOutOfPlace, kUpToOneUnreadable };

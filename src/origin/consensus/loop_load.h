@@ -38,6 +38,11 @@ class LoopLoad {
     const Duration interval = std::min(from_seconds(to_seconds(2 * kLongest) * share_ * share_), kLongest);
     return interval < kWorthATimer ? Duration() : interval;
   }
+  // From 0 on an idle loop to 1 on one that has no time for anything but throughput.
+  double pressure() const {
+    constexpr double kFull = 0.6;
+    return std::min(share_ * share_ / (kFull * kFull), 1.0);
+  }
 
  private:
   std::function<Duration()> time_awake_;

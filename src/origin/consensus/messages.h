@@ -123,12 +123,14 @@ struct Message {
   bool has_lost_third = false;           // As SeatKeeper::has_lost(), for the origin that is not addressed.
   bool may_set_addressee_aside = false;  // As SeatKeeper::may_yet_set_aside().
 
+  std::vector<Digest> synced_uploads;  // As Replicator::take_news_for().
+
   TIDEWAVE_TAGS(Message, (1, envelope), (2, peer_state), (3, chain), (4, leaderless), (5, first_entry),
                 (6, entries), (7, too_far_behind), (8, submissions), (9, clock_gain), (10, upload_clock),
                 (11, batched_from), (12, leader), (13, rules_out_addressee), (14, began_with_entries),
                 (15, delays), (16, sync_time), (17, usual_sync_time), (18, is_busy), (19, began_at),
                 (20, parts_from_both_folders), (21, doubts_history), (22, final_name), (23, has_lost_third),
-                (24, may_set_addressee_aside));
+                (24, may_set_addressee_aside), (25, synced_uploads));
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

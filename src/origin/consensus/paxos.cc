@@ -19,14 +19,15 @@ bool Paxos::quorum(Predicate holds) const {
   return count >= kQuorum;
 }
 
-Paxos::Paxos(std::size_t self, Incarnation incarnation, PeerState stored, const Seats& seats)
+Paxos::Paxos(std::size_t self, Incarnation incarnation, PeerState stored, const Seats& seats,
+             const Digest& chain)
     : self_(self), incarnation_(incarnation) {
   peer_states_[self] = std::move(stored);
-  learn(mine().committed, seats);
+  learn(mine().committed, seats, chain);
 }
 
 Position Paxos::accepted_position() const {
-  return std::max(mine().committed, mine().hard_state.vote.accepted);
+  return std::max(mine().committed, mine().hard_state.last_accepted());
 }
 
 void Paxos::hear(std::size_t peer, PeerState peer_state) {
@@ -42,30 +43,52 @@ void Paxos::hear(std::size_t peer, PeerState peer_state) {
     }
   }
   if (!peer_states_[peer])
-    first_heard_ = std::max({first_heard_, peer_state.committed, peer_state.hard_state.vote.accepted});
+    first_heard_ = std::max({first_heard_, peer_state.committed, peer_state.hard_state.last_accepted()});
   peer_states_[peer] = std::move(peer_state);
   follow_peers();
 }
 
-void Paxos::learn(Position position, const Seats& seats) {
+void Paxos::learn(Position position, const Seats& seats, const Digest& chain) {
   assert(position >= mine().committed);
   seats_ = seats;
+  chain_ = chain;
   own().committed = position;
   if (mine().hard_state.vote.accepted <= position) own().hard_state.proposal = {};
+  trim_pipeline();
   follow_peers();
 }
 
+void Paxos::trim_pipeline() {
+  std::optional<Pipeline>& pipeline = own().hard_state.pipeline;
+  const Position next = mine().committed + 1;
+  if (!pipeline || pipeline->first > next) return;
+  const Pipeline::Stage* stage = pipeline->at(next);
+  if (stage == nullptr || stage->previous != chain_) return pipeline.reset();
+  const auto done = static_cast<std::ptrdiff_t>(next - std::exchange(pipeline->first, next));
+  pipeline->stages.erase(pipeline->stages.begin(), pipeline->stages.begin() + done);
+}
+
 std::optional<Bytes> Paxos::chosen() const {
-  const HardState* best = best_proposal();
-  if (best == nullptr) return std::nullopt;
+  const std::optional<Proposal> best = best_proposal();
+  if (!best) return std::nullopt;
+  const Position next = mine().committed + 1;
+  const Vote& own_vote = mine().hard_state.vote;
   for (const auto& candidate : peer_states_) {
     if (!candidate) continue;
     // An entry under a higher promise may have been taken over in rejoin(), against that promise.
     const Ballot ballot = candidate->synced.accepted_in;
-    const Vote wanted{.promised = ballot, .accepted_in = ballot, .accepted = mine().committed + 1};
-    const auto agrees = [&](const PeerState& peer_state) { return peer_state.synced == wanted; };
+    const auto agrees = [&](const PeerState& peer_state) {
+      const Vote& vote = peer_state.synced;
+      return vote.promised == ballot && vote.accepted_in == ballot && vote.covers(next);
+    };
     // Every ballot after the one that chose an entry proposes the same entry.
-    if (best->vote.accepted_in >= ballot && quorum(agrees)) return best->proposal;
+    if (best->ballot >= ballot && quorum(agrees)) return best->entry;
+    // A peer that has gone on to a later entry of this origin's pipeline has committed those before it.
+    const Vote& theirs = candidate->synced;
+    if (has_pipelined_next() && best->ballot == own_vote.accepted_in && ballot == own_vote.accepted_in &&
+        theirs.accepted > next && own_vote.covers(theirs.accepted)) {
+      return best->entry;
+    }
   }
   return std::nullopt;
 }
@@ -73,8 +96,22 @@ std::optional<Bytes> Paxos::chosen() const {
 void Paxos::rejoin() {
   assert(!voting());
   own().hard_state.vote.promised = highest_promise();
-  if (const HardState* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
+  own().hard_state.vote.through = 0;
+  if (const auto best = best_proposal()) accept(best->ballot, best->entry);
+  take_over_pipeline();
   own().phase = Phase::kVoting;
+}
+
+// Nothing that an older pipeline has beyond the beginning of a newer one can have been chosen.
+void Paxos::take_over_pipeline() {
+  std::optional<Pipeline>& taken = own().hard_state.pipeline;
+  const auto rank = [](const Pipeline& pipeline) { return std::pair(pipeline.ballot, pipeline.last()); };
+  for (const auto& peer_state : peer_states_) {
+    if (!peer_state) continue;
+    const std::optional<Pipeline>& theirs = peer_state->hard_state.pipeline;
+    if (theirs && has_all_of(*theirs) && (!taken || rank(*theirs) > rank(*taken))) taken = theirs;
+  }
+  trim_pipeline();
 }
 
 HardState Paxos::to_store() const {
@@ -99,7 +136,37 @@ void Paxos::campaign() {
 }
 
 bool Paxos::may_propose() const {
-  return voting() && owns_ballot() && promised_by_quorum() && best_proposal() == nullptr;
+  return voting() && owns_ballot() && promised_by_quorum() && !best_proposal() && !has_pipelined_next();
+}
+
+// Also if that entry has become void, as a ballot proposes only one entry for a position.
+bool Paxos::has_pipelined_next() const {
+  const Vote& vote = mine().hard_state.vote;
+  return vote.accepted_in == vote.promised && vote.through > mine().committed;
+}
+
+bool Paxos::may_pipeline() const {
+  const Vote& vote = mine().hard_state.vote;
+  const std::optional<Pipeline>& pipeline = mine().hard_state.pipeline;
+  const Position last = accepted_position();
+  if (!voting() || !owns_ballot() || seats_.aside || last == mine().committed) return false;
+  if (vote.accepted_in != vote.promised || last != std::max(vote.accepted, vote.through) ||
+      (pipeline && pipeline->ballot != vote.promised)) {
+    return false;
+  }
+  return quorum([&](const PeerState& peer_state) {
+    return peer_state.synced.promised == vote.promised &&
+           std::max(peer_state.committed, peer_state.hard_state.last_accepted()) <= last;
+  });
+}
+
+void Paxos::pipeline(Pipeline::Stage stage) {
+  assert(may_pipeline() && !stage.entry.empty());
+  const Position position = accepted_position() + 1;
+  HardState& hard_state = own().hard_state;
+  if (!hard_state.pipeline) hard_state.pipeline = Pipeline{hard_state.vote.promised, position};
+  hard_state.pipeline->stages.push_back(std::move(stage));
+  hard_state.vote.through = position;
 }
 
 void Paxos::propose(Bytes entry) {
@@ -115,23 +182,35 @@ Ballot Paxos::highest_promise() const {
   return highest;
 }
 
-const HardState* Paxos::best_proposal() const {
-  const HardState* best = nullptr;
+std::optional<Paxos::Proposal> Paxos::best_proposal(Position position) const {
+  std::optional<Proposal> best;
+  const auto consider = [&](Ballot ballot, const Bytes& entry) {
+    if (!entry.empty() && (!best || ballot > best->ballot)) best = Proposal{ballot, entry};
+  };
   for (const auto& peer_state : peer_states_) {
-    if (!peer_state || peer_state->hard_state.proposal.empty()) continue;
-    const Vote& vote = peer_state->hard_state.vote;
-    if (vote.accepted != mine().committed + 1) continue;
-    if (best == nullptr || vote.accepted_in > best->vote.accepted_in) best = &peer_state->hard_state;
+    if (!peer_state) continue;
+    const HardState& theirs = peer_state->hard_state;
+    if (theirs.vote.accepted == position) consider(theirs.vote.accepted_in, theirs.proposal);
+    const Pipeline::Stage* stage = theirs.pipeline ? theirs.pipeline->at(position) : nullptr;
+    if (stage != nullptr && (position > mine().committed + 1 || stage->previous == chain_))
+      consider(theirs.pipeline->ballot, stage->entry);
   }
   return best;
 }
 
+bool Paxos::has_all_of(const Pipeline& pipeline) const {
+  Position position = pipeline.first;
+  return std::ranges::all_of(pipeline.stages, [&](const Pipeline::Stage& stage) {
+    return position++ <= mine().committed || !stage.entry.empty();
+  });
+}
+
 bool Paxos::knows_proposal_of(const PeerState& peer_state) const {
+  if (const auto& pipeline = peer_state.hard_state.pipeline; pipeline && !has_all_of(*pipeline)) return false;
   const Vote& vote = peer_state.hard_state.vote;
   if (vote.accepted <= std::max(peer_state.committed, mine().committed)) return true;
-  const HardState* best = best_proposal();
-  return best != nullptr && best->vote.accepted == vote.accepted &&
-         best->vote.accepted_in >= vote.accepted_in;
+  const std::optional<Proposal> best = best_proposal();
+  return best && vote.accepted == mine().committed + 1 && best->ballot >= vote.accepted_in;
 }
 
 bool Paxos::has_caught_up() const {
@@ -144,12 +223,11 @@ bool Paxos::has_caught_up() const {
 bool Paxos::is_level_with(std::size_t peer) const {
   const auto& theirs = peer_states_[peer];
   return theirs && theirs->phase == Phase::kVoting && theirs->committed <= mine().committed &&
-         std::max(theirs->committed, theirs->hard_state.vote.accepted) >= mine().committed &&
+         std::max(theirs->committed, theirs->hard_state.last_accepted()) >= mine().committed &&
          knows_proposal_of(*theirs);
 }
 
-// An origin accepts only the entry after its committed ones, so one that is not ahead holds no later
-// proposal.
+// An origin forgets its proposal for a position once it has committed that, so one that is ahead cannot tell.
 bool Paxos::promised_by_quorum() const {
   return quorum([&](const PeerState& peer_state) {
     return peer_state.synced.promised == mine().hard_state.vote.promised &&
@@ -161,17 +239,18 @@ void Paxos::accept(Ballot ballot, Bytes entry) {
   HardState& hard_state = own().hard_state;
   hard_state.vote.accepted_in = ballot;
   hard_state.vote.accepted = mine().committed + 1;
+  hard_state.vote.through = 0;
   hard_state.proposal = std::move(entry);
 }
 
 void Paxos::follow_peers() {
   if (!voting()) return;
   const Ballot promised = own().hard_state.vote.promised = highest_promise();
-  const HardState* best = best_proposal();
-  if (best == nullptr) return;
+  const std::optional<Proposal> best = best_proposal();
+  if (!best || has_pipelined_next()) return;
   // A follower accepts what was proposed in this ballot. Its leader first finishes what an earlier one began.
-  if (best->vote.accepted_in == promised || (owns_ballot() && promised_by_quorum())) {
-    accept(promised, best->proposal);
+  if (best->ballot == promised || (owns_ballot() && promised_by_quorum())) {
+    accept(promised, best->entry);
   }
 }
 

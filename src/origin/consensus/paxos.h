@@ -1,4 +1,4 @@
-// Chooses the log's entries: Multi-Paxos among three, one entry at a time.
+// Chooses the log's entries: Multi-Paxos among three.
 //
 // There are no requests or replies. Each origin publishes its PeerState, and draws conclusions from the
 // latest three. Raising one's own promise asks the others for theirs, and accepting an entry offers it to
@@ -12,6 +12,13 @@
 //   1. An origin that is set aside has no part in any quorum: it is not counted, and counts none.
 //   2. One peer is enough to start from only while no entry that changes the seats is under way.
 //   3. A peer's state counts only if that peer had committed the last such entry.
+//
+// A leader may pipeline: propose an entry that it has decided on top of those still under way. Only it
+// accepts ahead. The others take one entry at a time, each once they have committed the one before, which
+// costs them a sync and no round trip. Three rules make that safe (journal/pipelined-commits.md):
+//   1. A pipelined entry is a proposal like any other, but only after the entry on which it was decided.
+//   2. A leader pipelines only beyond all that a quorum has accepted in other ballots.
+//   3. An origin that joins takes over the newest pipeline, as it may have helped to choose all of that.
 //
 // Does no I/O and reads no clock.
 #pragma once
@@ -27,8 +34,14 @@ using PeerStates = std::array<std::optional<PeerState>, kOrigins>;
 
 class Paxos {
  public:
+  struct Proposal {
+    Ballot ballot;
+    Bytes entry;
+  };
+
   // `stored` is what the disk held, and does not vote yet.
-  Paxos(std::size_t self, Incarnation incarnation, PeerState stored, const Seats& seats = {});
+  Paxos(std::size_t self, Incarnation incarnation, PeerState stored, const Seats& seats = {},
+        const Digest& chain = {});
 
   std::size_t self() const { return self_; }
   const PeerState& mine() const { return *peer_states_[self_]; }
@@ -41,10 +54,11 @@ class Paxos {
   void hear(std::size_t peer, PeerState peer_state);
   // The peer has restarted, so its old state no longer binds it.
   void forget(std::size_t peer) { peer_states_[peer].reset(); }
-  // The caller has applied the entries up to `position`, which leave these seats.
-  void learn(Position position, const Seats& seats = {});
-  // Whoever holds the next position's entry of the highest ballot, or null.
-  const HardState* best_proposal() const;
+  // The caller has applied the entries up to `position`, which leave these seats and this chain.
+  void learn(Position position, const Seats& seats = {}, const Digest& chain = {});
+  // The entry of the highest ballot that anybody holds for the next position, or for a later one.
+  std::optional<Proposal> best_proposal() const { return best_proposal(mine().committed + 1); }
+  std::optional<Proposal> best_proposal(Position position) const;
   // Whether this origin has every entry that an earlier run of it can have helped to choose, as far as the
   // peers heard so far tell. Busy peers may stay ahead of it for ever, with entries that it has had no part
   // in.
@@ -65,15 +79,23 @@ class Paxos {
   // Whether this origin leads, and no entry is under way.
   bool may_propose() const;
   void propose(Bytes entry);
+  // Whether this origin leads, and may propose another entry after those that it has under way.
+  bool may_pipeline() const;
+  // Neither this entry nor one under way may change the seats.
+  void pipeline(Pipeline::Stage stage);
 
  private:
   PeerState& own() { return *peer_states_[self_]; }
   Ballot highest_promise() const;
-  // Whether this origin has that peer's accepted entry, or one that outranks it, or no need for either.
+  // Whether this origin has that peer's accepted entries, or ones that outrank them, or no need for either.
   bool knows_proposal_of(const PeerState& peer_state) const;
   template <class Predicate>
   bool quorum(Predicate holds) const;
   bool promised_by_quorum() const;
+  bool has_pipelined_next() const;
+  bool has_all_of(const Pipeline& pipeline) const;
+  void take_over_pipeline();
+  void trim_pipeline();
   void accept(Ballot ballot, Bytes entry);
   void follow_peers();
 
@@ -81,6 +103,7 @@ class Paxos {
   Incarnation incarnation_;
   PeerStates peer_states_;
   Seats seats_;
+  Digest chain_;
   Position first_heard_ = 0;  // The highest that a peer had accepted when it was first heard.
 };
 

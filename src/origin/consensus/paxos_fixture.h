@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <memory>
 #include <random>
 
@@ -25,6 +26,10 @@ class PaxosModel {
 
   const Log& chosen() const { return chosen_; }
   std::size_t lone_starts() const { return lone_starts_; }
+  std::size_t chosen_from_pipelines() const {
+    return std::ranges::count_if(chosen_, [this](const std::string& one) { return follows_.contains(one); });
+  }
+  void allow_pipelines() { with_pipelines_ = true; }
 
   void step() {
     const std::size_t at = random_() % kOrigins;
@@ -38,6 +43,7 @@ class PaxosModel {
     if (members_[at].hears[peer]) deliver(peer, at);
     if (members_[at].disk_works) write(at);
     act(at);
+    if (with_pipelines_) check_marks(at);
   }
 
   // Also sets origins aside and takes them back. Two often work well together, while the third hears little.
@@ -74,6 +80,10 @@ class PaxosModel {
   }
   void try_to_propose(std::size_t at, std::string entry) {
     if (paxos(at).may_propose()) paxos(at).propose(Bytes(std::move(entry)));
+    settle(at);
+  }
+  void try_to_pipeline(std::size_t at, std::string entry) {
+    pipeline(at, std::move(entry));
     settle(at);
   }
   void restart_empty(std::size_t at) {
@@ -141,7 +151,10 @@ class PaxosModel {
     if (const char origin = last->at(5); origin != '-') seats.aside = origin - '0';
     return seats;
   }
-  static void learn(Member& member) { member.paxos->learn(member.log.size(), seats_after(member.log)); }
+  static Digest chain_of(const Log& log) { return Digest::of(log.empty() ? "" : log.back()); }
+  static void learn(Member& member) {
+    member.paxos->learn(member.log.size(), seats_after(member.log), chain_of(member.log));
+  }
 
   // A shield takes any two origins' marks for proof that nothing more was chosen before the earlier of them.
   void check_marks(std::size_t at) {
@@ -165,7 +178,7 @@ class PaxosModel {
     member.paxos = std::make_unique<Paxos>(
         at, member.incarnation,
         PeerState{disk.whole ? Phase::kStarting : Phase::kBlank, disk.log.size(), disk.hard_state},
-        seats_after(disk.log));
+        seats_after(disk.log), chain_of(disk.log));
   }
 
   void lose_disk(std::size_t at) {
@@ -200,6 +213,9 @@ class PaxosModel {
       learn(member);
     }
     if (with_batches_ && one_in(2)) word.peer_state.hard_state.proposal = {};
+    if (auto& pipeline = word.peer_state.hard_state.pipeline; pipeline && with_batches_) {
+      for (Pipeline::Stage& stage : pipeline->stages) stage.entry = one_in(4) ? Bytes() : stage.entry;
+    }
     member.paxos->hear(from, word.peer_state);
   }
 
@@ -231,20 +247,31 @@ class PaxosModel {
     if (const auto entry = paxos.chosen()) {
       if (member.log.size() == chosen_.size()) chosen_.emplace_back(entry->view());
       ASSERT_EQ(chosen_.at(member.log.size()), entry->view()) << "the log has forked";
+      if (const auto base = follows_.find(std::string(entry->view())); base != follows_.end())
+        ASSERT_EQ(base->second, member.log.back()) << "a void entry is chosen";
       member.log.emplace_back(entry->view());
       learn(member);
     }
-    const HardState* best = paxos.best_proposal();
-    const StartUp start_up{.waited = 1min,
-                           .seats_may_change = best != nullptr && changes_seats(best->proposal.view())};
+    const auto best = paxos.best_proposal();
+    const StartUp start_up{.waited = 1min, .seats_may_change = best && changes_seats(best->entry.view())};
     if (!paxos.voting() && may_rejoin(paxos, start_up)) {
       lone_starts_ += std::ranges::count(paxos.peer_states(), false, &std::optional<PeerState>::has_value);
       paxos.rejoin();
     }
   }
 
+  void pipeline(std::size_t at, std::string entry) {
+    Paxos& paxos = *members_[at].paxos;
+    if (!paxos.may_pipeline()) return;
+    const Bytes last = paxos.mine().hard_state.accepted_after(paxos.mine().committed).back();
+    if (changes_seats(last.view())) return;
+    follows_[entry] = last.view();
+    paxos.pipeline({Digest::of(last.view()), Bytes(std::move(entry))});
+  }
+
   void act(std::size_t at) {
     conclude(at);
+    if (with_pipelines_ && one_in(4)) pipeline(at, std::to_string(random_()));
     Paxos& paxos = *members_[at].paxos;
     if (!paxos.may_propose()) return;
     std::string entry = std::to_string(random_());
@@ -258,6 +285,8 @@ class PaxosModel {
   std::uint64_t eagerness_ = 20 + random_() % 100;
   std::array<Member, kOrigins> members_;
   Log chosen_;
+  bool with_pipelines_ = false;
+  std::map<std::string, std::string> follows_;  // For each pipelined entry, the one on which it was decided.
   bool with_seats_ = false;
   std::uint64_t spell_ = 15 << eagerness_ % 4;
   std::size_t shunned_ = 0;

@@ -9,8 +9,9 @@ namespace {
 
 constexpr Duration kOutage = 700ms;
 constexpr Duration kCallTimeout = 1s;
-// Heartbeats go beyond this, so that calls that hang do not hide a link's recovery.
-constexpr std::size_t kMaxCalls = 8;
+// Pipelined votes take five in a round trip, and must not wait behind facts and news of copies. Heartbeats go
+// beyond this, so that calls that hang do not hide a link's recovery.
+constexpr std::size_t kMaxCalls = 16;
 
 }  // namespace
 

@@ -10,6 +10,14 @@ constexpr Duration kLongestRound = 500ms;
 // How long the stream clock runs on without a word from a peer.
 constexpr Duration kLongestAlone = 500ms;
 
+// Whether it is part of the steady flow. The others change rules or settings, by which origins check facts
+// once they are committed, so their entries are under way alone.
+bool is_routine(const ingest::IngestRequest& fact) {
+  const auto is_any_of = [&]<class... Kinds>() { return (std::holds_alternative<Kinds>(fact.what) || ...); };
+  return is_any_of.operator()<ingest::Uploaded, ingest::UploadedParts, ingest::MediaPlaylist,
+                              ingest::MasterPlaylist, timeline::Release, timeline::Seal>();
+}
+
 }  // namespace
 
 Duration Proposer::clock_gain(Instant now) const {
@@ -27,13 +35,54 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
   if (const timeline::State& state = ledger_.state(); state.level() == 0 && state.position() > 0)
     return entry_of(ingest::empty_record(ledger_, clock(now), wall_time), now, wall_time);
 
-  LogEntry entry{.leader = self_};
-  std::vector<ingest::IngestRequest> facts;
-  std::vector<std::size_t> receipt_of_fact;
+  made_.clear();
+  Agenda agenda = agenda_of(backlogs, decided_);
+  if (agenda.entry.receipts.empty() && !forced) return std::nullopt;
+  return decide(std::move(agenda), delays, nullptr, now, wall_time);
+}
+
+std::optional<Proposer::UnderWay> Proposer::under_way(Instant now) const {
+  // The stream clock would count all the time for which the first has been held up.
+  if (made_.empty() || !made_.back().may_be_followed || now - made_.front().at > kLongestRound)
+    return std::nullopt;
+  UnderWay all{.first = made_.front().encoded, .count = made_.size(), .last_made_at = made_.back().at};
+  for (const Made& made : made_) all.bytes += made.encoded.size();
+  return all;
+}
+
+std::optional<Pipeline::Stage> Proposer::next_stage(std::span<const Backlog> backlogs,
+                                                    const ingest::Delays& delays, Instant now,
+                                                    WallTime wall_time) {
+  Made& last = made_.back();
+  Agenda agenda = agenda_of(backlogs, last.decided);
+  if (agenda.entry.receipts.empty()) return std::nullopt;
+  last.may_be_followed = false;
+  if (!std::ranges::all_of(agenda.facts, is_routine)) return std::nullopt;
+
+  ingest::Uncommitted uncommitted{ledger_.state()};
+  for (Made& made : made_) {
+    if (!made.state) {
+      auto applied = uncommitted.state.apply(made.record.entry);
+      if (!applied) return std::nullopt;
+      made.state = *std::move(applied);
+    }
+    uncommitted.state = *made.state;
+    absorb(uncommitted.edits, made.edits);
+  }
+  ledger_.notes().add_forgotten(uncommitted.edits, uncommitted.state.clock());
+  return Pipeline::Stage{uncommitted.state.chain(),
+                         decide(std::move(agenda), delays, &uncommitted, now, wall_time)};
+}
+
+Proposer::Agenda Proposer::agenda_of(std::span<const Backlog> backlogs,
+                                     const DecidedByOrigin& earlier) const {
+  Agenda agenda{.entry = {.leader = self_}, .decided = earlier};
+  LogEntry& entry = agenda.entry;
   for (const Backlog& backlog : backlogs) {
-    const Decided& decided = decided_.at(backlog.origin);
+    Decided& decided = agenda.decided.at(backlog.origin);
     for (const Submission& submission : backlog.submissions) {
       if (decided.incarnation == backlog.incarnation && submission.serial <= decided.serial) continue;
+      decided = {backlog.incarnation, submission.serial};
       Receipt& receipt =
           entry.receipts.emplace_back(Receipt{backlog.origin, backlog.incarnation, submission.serial});
       if (!submission.fact) continue;
@@ -50,8 +99,8 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
         }
         if (const auto* seal = std::get_if<timeline::Seal>(&fact->what))
           entry.uploaded.push_back(seal->page.object);
-        facts.push_back(std::move(*fact));
-        receipt_of_fact.push_back(entry.receipts.size() - 1);
+        agenda.facts.push_back(std::move(*fact));
+        agenda.receipt_of_fact.push_back(entry.receipts.size() - 1);
       } else {
         receipt.verdict = {
             ingest::IngestResult::Kind::kFailed,
@@ -59,22 +108,35 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
       }
     }
   }
-  if (entry.receipts.empty() && !forced) return std::nullopt;
+  return agenda;
+}
 
-  const ingest::ClockNote clocks = upload_clock_.note(clock(now), now, wall_time);
-  wall_time = clocks.agreed_wall_time(clock(now), wall_time);
+Bytes Proposer::decide(Agenda agenda, const ingest::Delays& delays, const ingest::Uncommitted* uncommitted,
+                       Instant now, WallTime wall_time) {
+  const timeline::StreamClock time =
+      uncommitted ? std::max(clock(now), uncommitted->state.clock()) : clock(now);
+  const ingest::ClockNote clocks = upload_clock_.note_after(
+      uncommitted ? *made_.back().record.clocks : ledger_.clocks(), time, now, wall_time);
+  wall_time = clocks.agreed_wall_time(time, wall_time);
   ingest::Decision decision =
-      ingest::decide(ledger_, facts, clock(now), wall_time, clocks, delays, wanted_windows_);
-  for (std::size_t fact = 0; fact < facts.size(); ++fact) {
-    entry.receipts[receipt_of_fact[fact]].verdict = std::move(decision.verdicts[fact]);
+      ingest::decide(ledger_, agenda.facts, time, wall_time, clocks, delays, wanted_windows_, uncommitted);
+  LogEntry& entry = agenda.entry;
+  for (std::size_t fact = 0; fact < agenda.facts.size(); ++fact) {
+    entry.receipts[agenda.receipt_of_fact[fact]].verdict = std::move(decision.verdicts[fact]);
   }
   entry.record =
-      decision.record ? std::move(*decision.record) : ingest::empty_record(ledger_, clock(now), wall_time);
+      decision.record ? std::move(*decision.record) : ingest::empty_record(ledger_, time, wall_time);
   entry.record.clocks = clocks;
-  made_ = Made{entry.record.entry, now, std::move(decision.notices)};
   std::string encoded = codec::encode(entry);
   encoded.shrink_to_fit();  // The history keeps it, and counts only its size.
-  return Bytes(std::move(encoded));
+  made_.push_back({.record = {.entry = std::move(entry.record.entry), .clocks = clocks},
+                   .at = now,
+                   .notices = std::move(decision.notices),
+                   .may_be_followed = std::ranges::all_of(agenda.facts, is_routine),
+                   .encoded = Bytes(std::move(encoded)),
+                   .edits = std::move(decision.edits),
+                   .decided = agenda.decided});
+  return made_.back().encoded;
 }
 
 Bytes Proposer::renaming_entry(bool is_provisional, Instant now, WallTime wall_time) {
@@ -101,7 +163,7 @@ Bytes Proposer::entry_of(ingest::Record record, Instant now, WallTime wall_time,
                          const std::optional<Seats>& seats) {
   LogEntry entry{.record = std::move(record), .leader = self_, .seats = seats};
   entry.record.clocks = upload_clock_.note(clock(now), now, wall_time);
-  made_ = Made{entry.record.entry, now};
+  made_ = {Made{{entry.record.entry}, now}};
   return Bytes(codec::encode(entry));
 }
 
@@ -109,13 +171,18 @@ std::vector<ingest::Notice> Proposer::committed(const LogEntry& entry, Instant n
   for (const Receipt& receipt : entry.receipts) {
     if (receipt.origin < kOrigins) decided_[receipt.origin] = {receipt.incarnation, receipt.serial};
   }
-  std::optional<Made> made = std::exchange(made_, std::nullopt);
-  if (!made || made->entry != entry.record.entry) {
+  if (made_.empty() || made_.front().record.entry != entry.record.entry) {
+    made_.clear();
     set_clock(now, now);
     return {};
   }
-  set_clock(std::max(made->at, now - kLongestRound), now);
-  return std::move(made->notices);
+  // What the clock loses by a slow round stays lost when the entries behind it are committed.
+  const Duration lost = std::max(now - kLongestRound - made_.front().at, Duration::zero());
+  for (Made& made : made_) made.at += lost;
+  set_clock(made_.front().at, now);
+  std::vector<ingest::Notice> notices = std::move(made_.front().notices);
+  made_.pop_front();
+  return notices;
 }
 
 }  // namespace tidewave::origin

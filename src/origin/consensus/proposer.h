@@ -9,6 +9,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <span>
 
@@ -44,6 +45,17 @@ class Proposer {
   // An encoded LogEntry. None if nothing is undecided or left to restate, unless `forced`.
   std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
                                   bool forced, Instant now, WallTime wall_time);
+  // The entries that were made here and are under way, if another may be decided on top of them.
+  struct UnderWay {
+    Bytes first;
+    std::size_t count = 0;
+    std::size_t bytes = 0;
+    Instant last_made_at;
+  };
+  std::optional<UnderWay> under_way(Instant now) const;
+  // As next_entry(), to follow those. None also if a fact must wait until they are committed.
+  std::optional<Pipeline::Stage> next_stage(std::span<const Backlog> backlogs, const ingest::Delays& delays,
+                                            Instant now, WallTime wall_time);
   // One that changes nothing but the history's name, which ends all sessions.
   Bytes renaming_entry(bool is_provisional, Instant now, WallTime wall_time);
   // One that changes nothing but the seats.
@@ -55,6 +67,7 @@ class Proposer {
   std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);
   // Call once the ledger has jumped to a snapshot.
   void jumped(Instant now) {
+    made_.clear();
     set_clock(now, now);
     receipts_after_ = ledger_.state().position();
   }
@@ -75,15 +88,34 @@ class Proposer {
   Bytes entry_of(ingest::Record record, Instant now, WallTime wall_time,
                  const std::optional<Seats>& seats = {});
 
-  struct Made {
-    std::string entry;  // The timeline's.
-    Instant at;
-    std::vector<ingest::Notice> notices;
-  };
   struct Decided {
     Incarnation incarnation = 0;
     std::uint64_t serial = 0;
   };
+  using DecidedByOrigin = std::array<Decided, kOrigins>;  // Each origin's submissions are decided in order.
+  struct Made {
+    ingest::Record record;  // Without its notes.
+    Instant at;
+    std::vector<ingest::Notice> notices;
+
+    // For the entries that are decided on top of it.
+    bool may_be_followed = false;
+    Bytes encoded;
+    ingest::NoteEdits edits;
+    DecidedByOrigin decided;
+    std::optional<timeline::State> state;  // After it, once that has been needed.
+  };
+  // An entry that awaits the decision on its facts.
+  struct Agenda {
+    LogEntry entry;
+    std::vector<ingest::IngestRequest> facts;
+    std::vector<std::size_t> receipt_of_fact;
+    DecidedByOrigin decided;
+  };
+
+  Agenda agenda_of(std::span<const Backlog> backlogs, const DecidedByOrigin& decided) const;
+  Bytes decide(Agenda agenda, const ingest::Delays& delays, const ingest::Uncommitted* uncommitted,
+               Instant now, WallTime wall_time);
 
   void set_clock(Instant at, Instant now) {
     clock_set_at_ = at;
@@ -98,8 +130,8 @@ class Proposer {
   ingest::WantedWindows wanted_windows_;
   HasRetiredKey has_retired_key_;
   Position receipts_after_ = ledger_.state().position();
-  std::optional<Made> made_;
-  std::array<Decided, kOrigins> decided_;  // Each origin's submissions are decided in order.
+  std::deque<Made> made_;  // In the order of the log.
+  DecidedByOrigin decided_;
 };
 
 }  // namespace tidewave::origin

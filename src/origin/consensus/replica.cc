@@ -25,6 +25,11 @@ constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a
 constexpr Duration kJournalScrub = 10s;
 constexpr Duration kLongestLag = 1s;
 constexpr Duration kShortestWait = 5ms;  // The stream clock may stand still just short of a deadline.
+// Every cache applies every entry, so a round trip has only a few.
+constexpr int kEntriesPerRound = 5;
+// Of the entries under way. Each write to the journal repeats them, and so much work is better done in
+// batches.
+constexpr std::size_t kMostPipelinedBytes = 256 << 10;
 
 }  // namespace
 
@@ -41,7 +46,7 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       peers_(scheduler_, context.transport, context.fleet, context.self, *this),
       paxos_(context.self, peers_.incarnation(context.self),
              {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})},
-             log_.seats()),
+             log_.seats(), log_.state().chain()),
       load_(context.time_awake, scheduler_.now()),
       seat_keeper_(paxos_, peers_, context.set_aside_after),
       submissions_(scheduler_),
@@ -89,6 +94,18 @@ bool Replica::waits_for_batch() {
     });
   }
   return wait > 0s;
+}
+
+std::bitset<kOrigins> Replica::tell_distant_peers() {
+  constexpr Duration kDistant = 8ms;
+  std::bitset<kOrigins> told;
+  for (const std::size_t peer : peers_.others()) {
+    // The round trips of a busy origin are long wherever it stands.
+    told[peer] = peers_.contact(peer) && peers_.least_round_trip(peer) >= kDistant && !load_.is_busy() &&
+                 !heard_[peer].is_busy;
+    if (told[peer]) peers_.tell(peer);
+  }
+  return told;
 }
 
 void Replica::hear_shield(Position position, const Digest& chain) {
@@ -141,14 +158,14 @@ Result<> Replica::in_touch() const {
 
 // Looks only while an origin is set aside, as an entry can be large.
 bool Replica::seats_may_change() const {
-  const HardState* best = paxos_.best_proposal();
-  return log_.seats().aside && best != nullptr && may_change_seats(best->proposal.view());
+  const auto best = paxos_.best_proposal();
+  return log_.seats().aside && best && may_change_seats(best->entry.view());
 }
 
 bool Replica::is_being_set_aside() const {
-  const HardState* best = paxos_.best_proposal();
-  if (best == nullptr) return false;
-  const auto entry = codec::decode<LogEntry>(best->proposal.view());
+  const auto best = paxos_.best_proposal();
+  if (!best) return false;
+  const auto entry = codec::decode<LogEntry>(best->entry.view());
   return entry && entry->seats.value_or(Seats{}).aside == peers_.self();
 }
 
@@ -262,7 +279,8 @@ Message Replica::compose(std::size_t peer) {
                   .doubts_history = doubts_history(),
                   .final_name = final_name(),
                   .has_lost_third = seat_keeper_.has_lost(peers_.third(peer)) && has_proven_disk(),
-                  .may_set_addressee_aside = seat_keeper_.may_yet_set_aside(peer)};
+                  .may_set_addressee_aside = seat_keeper_.may_yet_set_aside(peer),
+                  .synced_uploads = observer_.take_news_for(peer)};
   sender_.pack(peer, message);
   return message;
 }
@@ -327,6 +345,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   if (heard.votes && !heard.forked && !message.doubts_history && heard.committed <= log_.position())
     is_vouched_for_ = true;
   heard.final_name = heard.votes && !heard.forked ? message.final_name : std::nullopt;
+  if (!heard.forked) observer_.hear_news(peer, message.synced_uploads, message.envelope.echo.sent);
   const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
   heard.batched_from = message.batched_from;
@@ -375,11 +394,9 @@ Result<> Replica::receive_batch(std::string_view encoded_batch, std::string_view
   const bool skips_entries = !batch->entries.empty() && batch->first_entry > log_.position() + 1;
   if (!catch_up(batch->first_entry, batch->entries)) heard.misfit = log_.position() + 1;
   if (!batch->entries.empty()) peers_.tell_all();
-  if (!batch->proposal.empty()) {
-    heard.batch.vote = batch->vote;
-    heard.batch.proposal = std::move(batch->proposal);
-  }
-  if (!batch->submissions.empty()) heard.batch.submissions = std::move(batch->submissions);
+  if (!batch->proposal.empty())
+    heard.proposals[{batch->vote.accepted, batch->vote.accepted_in}] = std::move(batch->proposal);
+  if (!batch->submissions.empty()) heard.batched = std::move(batch->submissions);
   if (const auto& peer_state = paxos_.peer_states()[peer]) hear(peer, *peer_state);
   advance();
   // The sender then begins again from this origin's position, which is in vain if their histories differ.
@@ -390,17 +407,22 @@ Result<> Replica::receive_batch(std::string_view encoded_batch, std::string_view
 // Completes what the peer's last message said with what its batches have brought.
 void Replica::hear(std::size_t peer, PeerState peer_state) {
   Heard& heard = heard_[peer];
-  LogBatch& batch = heard.batch;
   HardState& theirs = peer_state.hard_state;
-  if (batch.vote.accepted <= log_.position()) batch.proposal = {};
-  if (theirs.proposal.empty() && theirs.vote.accepted == batch.vote.accepted &&
-      theirs.vote.accepted_in == batch.vote.accepted_in) {
-    theirs.proposal = batch.proposal;
+  const Position open = std::max(log_.position(), heard.committed) + 1;
+  heard.proposals.erase(heard.proposals.begin(), heard.proposals.lower_bound({open, {}}));
+  const auto complete = [&](Position position, Ballot ballot, Bytes& entry) {
+    if (const auto found = heard.proposals.find({position, ballot}); found != heard.proposals.end())
+      entry = found->second;
+  };
+  complete(theirs.vote.accepted, theirs.vote.accepted_in, theirs.proposal);
+  if (auto& pipeline = theirs.pipeline) {
+    for (Position at = pipeline->first; Pipeline::Stage & stage : pipeline->stages)
+      complete(at++, pipeline->ballot, stage.entry);
   }
   paxos_.hear(peer, std::move(peer_state));
   if (heard.batched_from == 0) return;
-  std::erase_if(batch.submissions, [&](const Submission& one) { return one.serial < heard.batched_from; });
-  heard.submissions = batch.submissions;
+  std::erase_if(heard.batched, [&](const Submission& one) { return one.serial < heard.batched_from; });
+  heard.submissions = heard.batched;
 }
 
 // False if a peer's entries do not fit this origin's.
@@ -422,7 +444,7 @@ void Replica::install_snapshot(std::string_view journal) {
   log::info("caught up from a snapshot", {{"position", log_.position()}});
   snapshots_.Increment();
   jumped_at_ = scheduler_.now();
-  paxos_.learn(log_.position(), log_.seats());
+  learn();
   proposer_.jumped(scheduler_.now());
   submissions_.give_up();
   observer_.jumped();
@@ -441,6 +463,12 @@ CommittedLog::Needs Replica::needs() const {
   return needs;
 }
 
+void Replica::learn() {
+  paxos_.learn(log_.position(), log_.seats(), log_.state().chain());
+  // What it had accepted then may have become void.
+  accepted_at_join_ = std::min(accepted_at_join_, accepted_position());
+}
+
 Result<> Replica::commit(const Bytes& entry) {
   log_.keep(needs());
   const auto applied = log_.append(entry);
@@ -448,7 +476,7 @@ Result<> Replica::commit(const Bytes& entry) {
     if (speaks_level_) speaks_level_ = check_level_of(entry.view());
     return fail(applied.error());
   }
-  paxos_.learn(log_.position(), log_.seats());
+  learn();
   if (applied->seats && paxos_.voting()) {
     const auto aside = applied->seats->aside;
     aside ? log::warn("an origin is set aside", {{"origin", peers_.member(*aside).name}})
@@ -506,14 +534,31 @@ void Replica::advance() {
     campaigns_.Increment();
     paxos_.campaign();
   }
-  if (paxos_.may_propose()) propose();
+  if (paxos_.may_propose()) {
+    propose();
+  } else if (paxos_.may_pipeline()) {
+    pipeline();
+  }
 
-  // A follower's vote is news only once it is stored.
-  const Vote& vote = paxos_.mine().hard_state.vote;
+  // A follower's vote is news only once it is stored, and so is a pipelined entry, which saves a message.
+  Vote vote = paxos_.mine().hard_state.vote;
+  vote.through = 0;
   if (leads() && std::exchange(announced_, vote) != vote) peers_.tell_all();
   const bool leaderless = election_.leaderless();
   if (std::exchange(announced_leaderless_, leaderless) != leaderless) peers_.tell_all();
   store();
+}
+
+std::vector<Backlog> Replica::backlogs(std::span<const Submission> own) const {
+  std::vector<Backlog> all;
+  for (std::uint8_t origin = 0; origin < kOrigins; ++origin) {
+    if (origin == peers_.self()) {
+      all.push_back({origin, peers_.incarnation(origin), own});
+    } else if (peers_.contact(origin) && proposer_.has_receipts_after(heard_[origin].committed)) {
+      all.push_back({origin, peers_.incarnation(origin), heard_[origin].submissions});
+    }
+  }
+  return all;
 }
 
 void Replica::propose() {
@@ -535,14 +580,6 @@ void Replica::propose() {
   }
   if (waits_for_batch()) return;
   const std::vector<Submission> own = submissions_.batch();
-  std::vector<Backlog> backlogs;
-  for (std::uint8_t origin = 0; origin < kOrigins; ++origin) {
-    if (origin == peers_.self()) {
-      backlogs.push_back({origin, peers_.incarnation(origin), own});
-    } else if (peers_.contact(origin) && proposer_.has_receipts_after(heard_[origin].committed)) {
-      backlogs.push_back({origin, peers_.incarnation(origin), heard_[origin].submissions});
-    }
-  }
   const Instant now = scheduler_.now();
   // A deadline that its entry fails to meet must not make entries without pause.
   const Duration wait =
@@ -550,16 +587,56 @@ void Replica::propose() {
   if (wait <= 0s) forced_at_ = now;
   if (wait > 0s && wait < kHeartbeat)
     deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
-  auto entry =
-      proposer_.next_entry(backlogs, delays_.longest(), /*forced=*/wait <= 0s, now, scheduler_.wall_time());
+  auto entry = proposer_.next_entry(backlogs(own), delays_.longest(), /*forced=*/wait <= 0s, now,
+                                    scheduler_.wall_time());
   if (!entry) return;
   batch_sent_at_ = now;
   paxos_.propose(std::move(*entry));
 }
 
+// A follower needs a sync for each entry, and must keep up. Busy origins need fewer and larger entries.
+std::optional<Duration> Replica::pipeline_spacing() const {
+  Duration quickest_follower = kHungDisk;
+  for (const std::size_t peer : peers_.others()) {
+    if (!seat_keeper_.is_partner(peer)) continue;
+    if (heard_[peer].is_busy) return std::nullopt;
+    quickest_follower = std::min(quickest_follower, heard_[peer].usual_sync_time);
+  }
+  const Duration round = least_commit_time();
+  const Duration least = 2 * std::max(quickest_follower, usual_sync_time());
+  if (load_.is_busy() || load_.pressure() >= 1 || 2 * least >= round) return std::nullopt;
+  return std::max({least, round / kEntriesPerRound, from_seconds(to_seconds(round) * load_.pressure())});
+}
+
+void Replica::pipeline() {
+  const Instant now = scheduler_.now();
+  const PeerState& mine = paxos_.mine();
+  const auto under_way = proposer_.under_way(now);
+  if (log_.state().level() < kLevelThree || !under_way || mine.synced != mine.hard_state.vote) return;
+  if (under_way->count > kEntriesPerRound || under_way->bytes > kMostPipelinedBytes) return;
+  const auto spacing = pipeline_spacing();
+  // An entry of another kind is proposed only once none is under way.
+  if (!spacing || doubts_history() || final_name_to_propose() || seat_keeper_.change(log_.state().level()))
+    return;
+  if (const Duration wait = under_way->last_made_at + *spacing - now; wait > 0s) {
+    next_stage_ = scheduler_.after(wait, [this] { advance(); });
+    return;
+  }
+  // Another leader's entry may have taken the place of these.
+  const std::vector<Bytes> accepted = mine.hard_state.accepted_after(log_.position());
+  if (accepted.size() != under_way->count || accepted.front().view() != under_way->first.view()) return;
+  const std::vector<Submission> own = submissions_.batch();
+  if (auto stage = proposer_.next_stage(backlogs(own), delays_.longest(), now, scheduler_.wall_time()))
+    paxos_.pipeline(*std::move(stage));
+}
+
 std::vector<timeline::Object> Replica::close_journal() {
   is_journal_closed_ = true;
-  return codec::decode<LogEntry>(paxos_.mine().hard_state.proposal.view()).value_or(LogEntry()).uploaded;
+  std::vector<timeline::Object> uploaded;
+  for (const Bytes& entry : paxos_.mine().hard_state.accepted_after(log_.position()))
+    std::ranges::copy(codec::decode<LogEntry>(entry.view()).value_or(LogEntry()).uploaded,
+                      std::back_inserter(uploaded));
+  return uploaded;
 }
 
 void Replica::store() {

@@ -2,6 +2,8 @@
 // event it commits what is chosen, proposes if it leads, stores its vote and tells its peers.
 #pragma once
 
+#include <bitset>
+
 #include "base/metrics.h"
 #include "base/node.h"
 #include "origin/consensus/committed_log.h"
@@ -38,6 +40,9 @@ class Replica : private Peers::Listener {
     virtual bool has_retired_key(const ingest::IngestRequest& fact) const = 0;
     // As in Peers::Listener.
     virtual void reconnected(std::size_t peer) = 0;
+    // As in Replicator.
+    virtual std::vector<Digest> take_news_for(std::size_t peer) = 0;
+    virtual void hear_news(std::size_t peer, std::span<const Digest> synced, Instant sent_after) = 0;
   };
   struct Context {
     Scheduler& scheduler;
@@ -62,10 +67,12 @@ class Replica : private Peers::Listener {
   }
   Result<> receive_batch(std::string_view encoded_batch, std::string_view caller);
   void submit(const std::optional<ingest::IngestRequest>& fact, Submissions::Done done);
+  // Soon sends a message to each peer for which half a round trip is worth that. Gives those peers.
+  std::bitset<kOrigins> tell_distant_peers();
   // A shield holds the timeline up to `position`, so it has been committed.
   void hear_shield(Position position, const Digest& chain);
   // For good. It goes on learning of commits, but no further vote of its own counts. Gives the uploads of the
-  // entry that it has only accepted, which a restore commits.
+  // entries that it has only accepted, which a restore commits.
   std::vector<timeline::Object> close_journal();
 
   // Succeeds once this origin has caught up, votes, and has no doubt of its history.
@@ -108,9 +115,11 @@ class Replica : private Peers::Listener {
     bool parts_from_both_folders = false;
     bool lacks_what_was_stored = false;  // Like the other peer, though both vote.
     std::uint64_t batched_from = 0;      // As in Message.
-    LogBatch batch;                      // The last proposal and submissions that came in batches.
-    Position misfit = 0;                 // Of the last entry in a batch that did not apply.
-    Position goal = 0;  // What the peer had committed at `goal_since`. It stays until it is reached here.
+    // What came in batches: the proposals that are still of use, and the last submissions.
+    std::map<std::pair<Position, Ballot>, Bytes> proposals;
+    std::vector<Submission> batched;
+    Position misfit = 0;  // Of the last entry in a batch that did not apply.
+    Position goal = 0;    // What the peer had committed at `goal_since`. It stays until it is reached here.
     Instant goal_since;
     std::optional<timeline::HistoryId> final_name;
   };
@@ -136,6 +145,7 @@ class Replica : private Peers::Listener {
   bool catch_up(Position first_entry, const std::vector<Bytes>& entries);
   void install_snapshot(std::string_view journal);
   CommittedLog::Needs needs() const;
+  void learn();
   Result<> commit(const Bytes& entry);
 
   void tick();
@@ -154,7 +164,10 @@ class Replica : private Peers::Listener {
   bool shields_vouch() const;
   void hand_over_facts();
   bool waits_for_batch();
+  std::vector<Backlog> backlogs(std::span<const Submission> own) const;
   void propose();
+  std::optional<Duration> pipeline_spacing() const;
+  void pipeline();
   void store();
 
   Scheduler& scheduler_;
@@ -209,6 +222,7 @@ class Replica : private Peers::Listener {
   Handle tick_;
   Handle deadline_;
   Handle next_batch_;
+  Handle next_stage_;
 };
 
 }  // namespace tidewave::origin

@@ -34,7 +34,7 @@ bool Replica::has_more_than_both_voters() const {
   return !paxos_.voting() && std::ranges::all_of(peers_.others(), [&](std::size_t peer) {
     const auto& theirs = paxos_.peer_states()[peer];
     return theirs && theirs->phase == Phase::kVoting &&
-           std::max(theirs->committed, theirs->hard_state.vote.accepted) < position_at_start_;
+           std::max(theirs->committed, theirs->hard_state.last_accepted()) < position_at_start_;
   });
 }
 
@@ -79,9 +79,9 @@ tl::expected<void, JoinDelay> Replica::caught_up() const {
 
 bool Replica::lacks_timeline(Position position, const Digest& chain) const {
   if (position <= log_.position()) return position == log_.position() && chain != log_.state().chain();
-  // The last entry that was chosen may be known to nobody here as more than a proposal.
-  const HardState* best = paxos_.best_proposal();
-  return best == nullptr || chain_after(best->proposal.view()).value_or(Digest{}) != chain;
+  // The last entries that were chosen may be known to nobody here as more than proposals.
+  const auto best = paxos_.best_proposal(position);
+  return !best || chain_after(best->entry.view()).value_or(Digest{}) != chain;
 }
 
 // A shield keeps the timeline only in memory, so one that has any has outlived the origins.

@@ -1,7 +1,7 @@
 // Gets entries, proposals and submissions to the peers. What is small goes in every Message. What is large
 // goes once, in a LogBatch, so that no size can keep messages from arriving in time.
 //
-// Invariant: a peer has at most one batch under way.
+// Invariant: a peer has at most one batch under way, beside one for each pipelined entry.
 #pragma once
 
 #include "origin/consensus/committed_log.h"
@@ -37,9 +37,11 @@ class ReplicationSender {
     Position entry = 0;
     std::pair<Ballot, Position> proposal;
     std::uint64_t serial = 0;
+    std::pair<Ballot, Position> stage;
   };
   struct Link {
     Handle call;
+    std::map<std::pair<Ballot, Position>, Handle> stage_calls;
     Sent sent;
     Instant done_at;
   };
@@ -47,6 +49,9 @@ class ReplicationSender {
   void add_entries(std::size_t peer, Message& message);
   // `overdue`: also what the peer usually has from elsewhere.
   void send(std::size_t peer, bool overdue);
+  void send_stages(std::size_t peer, const PeerState& theirs);
+  Handle post(std::size_t peer, const LogBatch& batch, Transport::Done done);
+  LogBatch empty_batch() const;
   LogBatch fill(std::size_t peer, const PeerState& theirs, bool overdue);
 
   Context context_;

@@ -100,8 +100,9 @@ std::optional<ingest::UploadTime> UploadClock::at(Instant instant) const {
   return before.time + from_seconds(share * to_seconds(after->time - before.time));
 }
 
-ingest::ClockNote UploadClock::note(timeline::StreamClock clock, Instant now, WallTime wall_time) const {
-  ingest::ClockNote note = ledger_.clocks().moved_on(clock, count(now));
+ingest::ClockNote UploadClock::note_after(const ingest::ClockNote& last, timeline::StreamClock clock,
+                                          Instant now, WallTime wall_time) const {
+  ingest::ClockNote note = last.moved_on(clock, count(now));
   for (const ingest::OriginIndex origin : ingest::kEveryOrigin) {
     if (wall_offsets_.at(origin)) note.wall_offsets.at(origin) = wall_offsets_.at(origin);
   }

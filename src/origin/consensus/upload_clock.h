@@ -36,7 +36,12 @@ class UploadClock {
   // What the clock showed at a past instant. None until this origin has been in touch since about then.
   std::optional<ingest::UploadTime> at(Instant instant) const;
   // For the entry that is made now, at `clock` on the stream clock.
-  ingest::ClockNote note(timeline::StreamClock clock, Instant now, WallTime wall_time) const;
+  ingest::ClockNote note(timeline::StreamClock clock, Instant now, WallTime wall_time) const {
+    return note_after(ledger_.clocks(), clock, now, wall_time);
+  }
+  // The same, if the entry before it has the note `last`.
+  ingest::ClockNote note_after(const ingest::ClockNote& last, timeline::StreamClock clock, Instant now,
+                               WallTime wall_time) const;
 
  private:
   struct Past {

@@ -170,8 +170,7 @@ Result<VotedLog> log_in(std::string_view journal, const JournalHeader& header) {
     return fail("its journal is damaged; use another origin's backup");
 
   VotedLog voted{log, log};
-  if (content->hard_state.proposal.empty() || !voted.with_vote->append(content->hard_state.proposal))
-    voted.with_vote.reset();
+  if (!voted.with_vote->append_accepted(content->hard_state)) voted.with_vote.reset();
   return voted;
 }
 

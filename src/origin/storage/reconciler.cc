@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "ingest/gateway/publisher.h"
+#include "origin/storage/replicator.h"
 
 namespace tidewave::origin {
 namespace {
@@ -30,7 +31,8 @@ constexpr int kRestsPerStep = 9;
 // From a put to the last moment at which its fact can be proposed: it is submitted, offered to the leader,
 // delayed on its way, and held there while contact lasts. The rest is for clocks that run at different rates.
 constexpr Duration kGrace = 15s;
-static_assert((ingest::Publisher::kSubmitWithin + Submissions::kDeadline + kOldestEcho + kContactTimeout) *
+static_assert((Replicator::kOldestCopy + ingest::Publisher::kSubmitWithin + Submissions::kDeadline +
+               kOldestEcho + kContactTimeout) *
                   1.25 <
               kGrace);
 

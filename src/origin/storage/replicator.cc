@@ -21,6 +21,8 @@ constexpr int kMostOffers = 4;
 // A call that is not full waits this long for each that is under way. So an idle link adds no delay, and one
 // with a round trip of 100 ms has about 20 calls under way, and adds 5 ms.
 constexpr Duration kGatherPerCall = 250us;
+// From a put until peers are told of it. The rest of kOldestCopy is for the way.
+constexpr Duration kOldestNews = 200ms;
 
 // For a usual segment this ends before the gateway must reply, so that the packager is told the cause.
 Duration time_allowed(std::size_t size) {
@@ -43,15 +45,52 @@ void Replicator::replicate(VerifiedBody body, bool has_priority, Done done, cons
   const Duration allowed = time_allowed(body.bytes().size());
   const Digest digest = body.digest();
   const auto upload = std::make_shared<Upload>(
-      Upload{++uploads_, std::move(body), has_priority, scheduler_.now() + allowed, std::move(done)});
+      Upload{++uploads_, digest, std::move(body), has_priority, scheduler_.now() + allowed, std::move(done)});
   if (!hints.parts.empty()) upload->list_of_parts = Bytes(codec::encode(hints.parts));
   upload->is_sent_to_all = hints.is_sent_to_all;
   upload->may_hold.fill(hints.is_sent_to_all || !hints.parts.empty() || store_.holds(digest) ||
                         store_.writing(digest));
-  unfinished_[upload->number] = upload;
+  unfinished_[{digest, upload->number}] = upload;
   upload->timeout =
       scheduler_.after(allowed, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
   for (std::size_t origin = 0; origin < kOrigins; ++origin) copy_to(origin, upload);
+  for (std::size_t peer = 0; peer < kOrigins; ++peer) {
+    const auto told = told_[peer].find(digest);
+    if (told != told_[peer].end() && scheduler_.now() <= told->second) copied(peer, upload, {});
+  }
+}
+
+void Replicator::spread_news(const Digest& digest, Instant put_at) {
+  const std::bitset<kOrigins> listeners = on_synced();
+  for (std::size_t peer = 0; peer < kOrigins; ++peer) {
+    if (listeners[peer]) untold_[peer].emplace_back(digest, put_at);
+  }
+}
+
+std::vector<Digest> Replicator::take_news_for(std::size_t peer) {
+  std::vector<Digest> synced;
+  for (const auto& [digest, put_at] : std::exchange(untold_[peer], {})) {
+    if (scheduler_.now() - put_at <= kOldestNews) synced.push_back(digest);
+  }
+  return synced;
+}
+
+void Replicator::hear_news(std::size_t peer, std::span<const Digest> synced, Instant sent_after) {
+  const Instant now = scheduler_.now();
+  if (now - swept_at_ > kOldestCopy) {
+    swept_at_ = now;
+    for (auto& told : told_) std::erase_if(told, [&](const auto& each) { return each.second < now; });
+  }
+  const Instant until = sent_after - kOldestNews + kOldestCopy;
+  if (now > until) return;
+  for (const Digest& digest : synced) {
+    told_[peer][digest] = until;
+    for (auto next = unfinished_.lower_bound({digest, 0});
+         next != unfinished_.end() && next->first.first == digest;) {
+      const Shared upload = next++->second;
+      copied(peer, upload, {});
+    }
+  }
 }
 
 void Replicator::resend(std::size_t peer) {
@@ -69,7 +108,10 @@ void Replicator::copy_to(std::size_t origin, const Shared& upload) {
   if (!upload->body) return;
   if (origin == self_) {
     return store_.put(*upload->body, lane_of_upload(upload->has_priority),
-                      [this, upload](const Result<>& result) { copied(self_, upload, result); });
+                      [this, upload, put_at = scheduler_.now()](const Result<>& result) {
+                        if (result) spread_news(upload->digest, put_at);
+                        copied(self_, upload, result);
+                      });
   }
   Queue& queue = queues_[origin][(upload->has_priority ? 1 : 0) + (upload->is_expected_by(origin) ? 2 : 0)];
   queue.waiting_bytes += queue.waiting.emplace_back(upload, upload->bytes_for(origin).size()).second;
@@ -180,7 +222,7 @@ void Replicator::finish(Upload& upload, Result<std::uint8_t> result) {
   upload.timeout.reset();
   upload.retries = {};
   bound_third_copy(upload);
-  unfinished_.erase(upload.number);
+  unfinished_.erase({upload.digest, upload.number});
 }
 
 // The newest gives way, so that a slow peer still gets the copies that it has begun to receive.

@@ -2,11 +2,14 @@
 //
 // Small objects share a call, so that many channels need few connections however far apart the origins are.
 // What an encoder sends to all origins is offered by its checksum, and sent only to a peer that asks for it.
+// An origin also tells distant peers what it has synced. A peer that was sent the same then knows of two
+// copies after one crossing, and need not wait for the reply to its own call.
 //
 // The gateway counts an upload's memory until it is on two disks. Those that then lack only their third copy
 // may hold a quarter of the store's write limit. Beyond that the copy is left to repair.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <map>
 #include <memory>
@@ -23,6 +26,8 @@ class Replicator {
  public:
   // Gives the holders: bit i for origin i.
   using Done = std::function<void(Result<std::uint8_t>)>;
+  // A copy that a peer has told of was put there at most this long before the call of replicate().
+  static constexpr Duration kOldestCopy = 600ms;
 
   // `fleet` must outlive this.
   Replicator(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::size_t self,
@@ -36,10 +41,18 @@ class Replicator {
   // Whether an upload waits for its copies.
   bool is_busy() const { return !unfinished_.empty(); }
 
+  // Called when this origin has synced an upload. Gives the peers that are about to be told so.
+  std::function<std::bitset<kOrigins>()> on_synced = [] { return std::bitset<kOrigins>(); };
+  // The uploads that have just been synced here, each once. It does no harm to lose them.
+  std::vector<Digest> take_news_for(std::size_t peer);
+  // What the peer's take_news_for() gave, at some time after `sent_after`.
+  void hear_news(std::size_t peer, std::span<const Digest> synced, Instant sent_after);
+
  private:
   struct Queue;
   struct Upload {
     std::uint64_t number = 0;
+    Digest digest;
     std::optional<VerifiedBody> body;  // None once its third copy is left to repair.
     bool has_priority = false;
     Instant deadline;
@@ -76,6 +89,7 @@ class Replicator {
   };
 
   void copy_to(std::size_t origin, const Shared& upload);
+  void spread_news(const Digest& digest, Instant put_at);
   void pump(std::size_t peer, Queue& queue);
   void send(std::size_t peer, Queue& queue);
   void answered(std::size_t peer, const Transfer& transfer, const Result<http::Response>& reply);
@@ -92,7 +106,11 @@ class Replicator {
   ObjectStore& store_;
   metrics::Counter& bytes_sent_;
   std::array<std::array<Queue, 4>, kOrigins> queues_;
-  std::map<std::uint64_t, Shared> unfinished_;
+  std::map<std::pair<Digest, std::uint64_t>, Shared> unfinished_;
+  std::array<std::vector<std::pair<Digest, Instant>>, kOrigins> untold_;  // With the time of the put.
+  // What each peer has synced, and until when an upload that comes here may count on that.
+  std::array<std::map<Digest, Instant>, kOrigins> told_;
+  Instant swept_at_;
   MemoryTally third_copies_;
   std::uint64_t uploads_ = 0;
 };

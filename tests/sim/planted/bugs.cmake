@@ -32,6 +32,8 @@ endfunction()
 plant(ack_after_one_copy origin/storage/replicator.cc ">= kQuorum" ">= 1" "one copy")
 set(simulate_options --sent-to-all)
 plant(offer_is_believed origin/storage/object_server.cc "take_copy(copy, {terms.has_priority}, done)" "done(kCopyStored)" "one copy")
+plant(copy_is_told_before_its_sync origin/storage/replicator.cc "if (origin == self_)"
+  "if (origin == self_ && (spread_news(upload->digest, scheduler_.now()), true))" "one copy")
 unset(simulate_options)
 plant(segment_not_synced origin/storage/object_store.cc
   "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
@@ -64,17 +66,26 @@ function(plant_in_model name file find put script)
   target_compile_options(model_${name} PRIVATE -w)
   target_link_libraries(model_${name} PRIVATE test_support tidewave_origin)
   add_custom_target(catch_${name} VERBATIM
-    COMMAND sh -c "$<TARGET_FILE:model_${name}> --gtest_filter=SeatsScript.${script} | grep -m1 'the log has forked'"
+    COMMAND sh -c "$<TARGET_FILE:model_${name}> --gtest_filter=*Script.${script} | grep -m1 -E 'the log has forked|a void entry is chosen'"
     DEPENDS model_${name})
   add_dependencies(planted_promises catch_${name})
 endfunction()
-add_library(seats_model OBJECT EXCLUDE_FROM_ALL src/origin/consensus/seats_test.cc)
+add_library(seats_model OBJECT EXCLUDE_FROM_ALL src/origin/consensus/seats_test.cc
+  src/origin/consensus/pipeline_model_test.cc)
 target_link_libraries(seats_model PRIVATE test_support tidewave_origin)
 plant_in_model(aside_is_counted ${rule_1} "(seats_.aside != self_)" TheOriginThatIsAsideIsNotCounted)
 plant_in_model(aside_counts_others ${rule_1} "(seats_.aside != origin)" TheOriginThatIsAsideCountsNoQuorum)
 plant_in_model(return_is_ignored ${rule_2} OnePeerIsNotEnoughWhileAReturnIsUnderWay)
 plant_in_model(old_promise_counts origin/consensus/paxos.cc "peer_state->committed < seats_.since" false
   APromiseFromBeforeTheReturnDoesNotCount)
+
+# The three rules for pipelined entries (origin/consensus/paxos.h).
+plant_in_model(void_entry_is_taken origin/consensus/paxos.cc "stage->previous == chain_" true
+  AnEntryIsVoidAfterAnotherThanTheOneOnWhichItWasDecided)
+plant_in_model(pipeline_covers_older_entries origin/consensus/paxos.cc "last_accepted()) <= last" "last_accepted()) <= last + 9"
+  ANewLeaderFinishesTheOldPipelineBeforeItBeginsOne)
+plant_in_model(pipeline_is_not_taken_over origin/consensus/paxos.cc "theirs && has_all_of(*theirs)" false
+  AnEmptiedOriginTakesOverAllThatItHelpedToChoose)
 
 # Each rule of the read barrier's proof, from the origins down to a request.
 plant(shield_lacks_what_was_accepted shield/refresher.cc "one.position <= state().position()" true backwards)
