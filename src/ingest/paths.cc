@@ -123,6 +123,10 @@ std::string text_of(const Label& label) {
   return label.start ? fmt::format("@{}.{}", label.source, *label.start) : '@' + label.source;
 }
 
+std::string key_of(const Location& where) {
+  return fmt::format("{}{}/{}", where.channel, text_of(where.label), where.path);
+}
+
 std::string named_url(std::string_view channel, std::string_view source) {
   return fmt::format("{}{}@{}.$(date +%s%3N)/", kPathPrefix, channel, source.empty() ? "main" : source);
 }

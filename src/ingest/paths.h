@@ -30,6 +30,10 @@ inline constexpr std::string_view kInLineHeader = "Tidewave-In-Line";
 inline constexpr std::string_view kAgeHeader = "Tidewave-Age";
 // On an upload, with the value "all": its sender is sending the same bytes to the other origins too.
 inline constexpr std::string_view kSentToHeader = "Tidewave-Sent-To";
+// On a playlist: the target of a segment whose upload is under way beside it. It is taken just after that
+// segment, or else gets kTooEarly. On a reply, with the value "1": that would save time with this origin.
+inline constexpr std::string_view kAfterHeader = "Tidewave-After";
+inline constexpr int kTooEarly = 425;
 
 // With its closing slash. Empty at the channel's root.
 constexpr std::string_view folder_of(std::string_view path) {
@@ -62,6 +66,9 @@ struct Location {
 
   bool operator==(const Location&) const = default;
 };
+
+// The same text for equal locations only.
+std::string key_of(const Location& where);
 
 // An uploaded playlist, as the context for what it refers to.
 struct Source {

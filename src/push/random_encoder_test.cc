@@ -16,6 +16,13 @@ class RandomBroadcast {
     tracks_.resize(1 + world_.below(3));
   }
 
+  // Far enough apart for push to send playlists beside their segments.
+  void spread_origins() {
+    crossing_ = 35ms;
+    repair();
+    rig_.wait(3s);
+  }
+
   void run() {
     for (std::size_t starts = 1 + world_.below(3); starts > 0; --starts) {
       run_encoder();
@@ -132,6 +139,9 @@ class RandomBroadcast {
   void repair() {
     world_.heal();
     for (const std::size_t origin : {0, 1, 2}) {
+      for (const std::size_t other : {0, 1, 2}) {
+        if (crossing_) world_.link(rig_.trio.host(origin), rig_.trio.host(other)).delay = *crossing_;
+      }
       rig_.trio.host(origin).resume();
       if (!rig_.trio.host(origin).running()) rig_.trio.start(origin);
     }
@@ -150,6 +160,7 @@ class RandomBroadcast {
   bool has_key_;
   std::size_t uri_style_;  // Relative; under a base URL; a bare name for a file in a subfolder.
   std::vector<Track> tracks_;
+  std::optional<Duration> crossing_;
   bool is_faulty_ = false;
   int made_ = 0;
 };
@@ -158,6 +169,15 @@ TEST(RandomEncoders, ViewersGetEverySegmentWithItsOwnInitSegmentAndKey) {
   for (const std::uint64_t seed : seeds(40)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomBroadcast(seed).run();
+  }
+}
+
+TEST(RandomEncoders, TheyDoSoFromDistantOriginsToo) {
+  for (const std::uint64_t seed : seeds(40)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomBroadcast broadcast(seed);
+    broadcast.spread_origins();
+    broadcast.run();
   }
 }
 

@@ -25,6 +25,8 @@ constexpr Duration kCopyTime = 10s;
 constexpr Duration kCopyTimeAtExit = 2s;
 // An encoder that has listed nothing for so long is not about to finish its other renditions.
 constexpr Duration kEncoderSilence = 10s;
+// An origin that answers within this time has no backlog, and a link with room to spare.
+constexpr Duration kPrompt = 500ms;
 
 bool is_temporary(const http::Response& reply) {
   const int status = reply.status;
@@ -270,6 +272,7 @@ void Spool::drop_front(Queue& queue) {
     else if (cursor.calls.contains(queue.first))
       note_failure(origin, "it has fallen behind");
     cursor.calls.erase(queue.first);
+    if (cursor.early_index == queue.first) cursor.early.reset();
     cursor.next = std::max(cursor.next, queue.first + 1);
   }
   queue.items.pop_front();
@@ -298,6 +301,7 @@ void Spool::send_due(std::size_t origin) {
   for (Queue* queue : waiting) {
     const Cursor& cursor = queue->cursors[origin];
     const Item& item = queue->at(cursor.next);
+    if (oldest > scheduler_.now() - kPrompt) send_early(*queue, origin);
     if (cursor.timer || cursor.calls.contains(cursor.next) ||
         (item.upload.kind == Kind::kMediaPlaylist && item.added > oldest))
       continue;
@@ -307,15 +311,8 @@ void Spool::send_due(std::size_t origin) {
   if (has_sent) send_due(origin);
 }
 
-void Spool::send(Queue& queue, std::size_t origin) {
-  Cursor& cursor = queue.cursors[origin];
-  // Only the newest master counts, and some packagers write one for every segment.
-  while (cursor.next + 1 < queue.end() && queue.at(cursor.next).upload.kind == Kind::kMaster) ++cursor.next;
-  const std::size_t index = cursor.next;
+Call Spool::call_in_turn(Queue& queue, std::size_t index, const File& file) const {
   const Upload& upload = queue.at(index).upload;
-  const auto lacking =
-      std::ranges::find_if(upload.needs, [&](const File& file) { return !cursor.has.contains(file.path); });
-  const File& file = lacking == upload.needs.end() ? upload.file : *lacking;
   Call call = call_for(queue.run, file);
   // So that the origins wait for the other renditions, should the link fail just after this playlist.
   const auto has_more = [&](const auto& each) {
@@ -328,6 +325,39 @@ void Spool::send(Queue& queue, std::size_t origin) {
   // An age of zero counts as none.
   const Duration age = std::max<Duration>(scheduler_.now() - queue.at(index).added + upload.waited, 1ms);
   call.headers += fmt::format("{}: {}\r\n", ingest::kAgeHeader, age / 1ms);
+  return call;
+}
+
+// The playlist behind a segment that is under way.
+void Spool::send_early(Queue& queue, std::size_t origin) {
+  Cursor& cursor = queue.cursors[origin];
+  const std::size_t index = cursor.next + 1;
+  if (!cursor.takes_early || cursor.early || index == queue.end() || !cursor.calls.contains(cursor.next))
+    return;
+  const Upload& segment = queue.at(cursor.next).upload;
+  const Upload& playlist = queue.at(index).upload;
+  const auto is_there = [&](const File& file) { return cursor.has.contains(file.path); };
+  if (segment.kind != Kind::kSegment || playlist.kind != Kind::kMediaPlaylist ||
+      !std::ranges::all_of(segment.needs, is_there) || !std::ranges::all_of(playlist.needs, is_there)) {
+    return;
+  }
+  Call call = call_in_turn(queue, index, playlist.file);
+  call.headers += fmt::format("{}: {}\r\n", ingest::kAfterHeader, call_for(queue.run, segment.file).target);
+  const Destination& to = origins_[origin];
+  cursor.early = std::make_unique<EarlyCall>(scheduler_, *to.transport, to.address, std::move(call));
+  cursor.early_index = index;
+}
+
+void Spool::send(Queue& queue, std::size_t origin) {
+  Cursor& cursor = queue.cursors[origin];
+  // Only the newest master counts, and some packagers write one for every segment.
+  while (cursor.next + 1 < queue.end() && queue.at(cursor.next).upload.kind == Kind::kMaster) ++cursor.next;
+  const std::size_t index = cursor.next;
+  const Upload& upload = queue.at(index).upload;
+  const auto lacking =
+      std::ranges::find_if(upload.needs, [&](const File& file) { return !cursor.has.contains(file.path); });
+  const File& file = lacking == upload.needs.end() ? upload.file : *lacking;
+  Call call = call_in_turn(queue, index, file);
   const auto done = [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
     // A copy, as the reply ends the call that owns this function.
     on_reply(queue, origin, index, std::string(path), reply);
@@ -335,6 +365,10 @@ void Spool::send(Queue& queue, std::size_t origin) {
   Handle& sent = cursor.calls[index];
   if (upload.streamed && upload.streamed->is_of(queue.run, file.path))
     sent = upload.streamed->take_over(origin, call.timeout, done);
+  if (auto early = std::move(cursor.early); early && cursor.early_index == index && &file == &upload.file) {
+    early->take_turn(call, done);
+    sent = std::move(early);
+  }
   if (!sent) sent = origins_[origin].transport->send(origins_[origin].address, std::move(call), done);
   if (upload.kind != Kind::kMediaPlaylist) return;
   const bool is_behind_another = cursor.first_unanswered() < index;
@@ -348,6 +382,8 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
   const std::string name = name_of(origin);
   Cursor& cursor = queue.cursors[origin];
   if (must_retry(origin, reply)) {
+    cursor.takes_early = false;
+    cursor.early.reset();
     cursor.next = cursor.first_unanswered();
     cursor.calls.clear();
     return pause(cursor, kRetryPause, cursor.next);
@@ -360,6 +396,10 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
     cutting_parts_.insert(origin);
   } else {
     cutting_parts_.erase(origin);
+  }
+  if (item.upload.kind == Kind::kSegment) {
+    cursor.takes_early = is_accepted && !reply->header(ingest::kAfterHeader).empty() &&
+                         scheduler_.now() - item.added < kPrompt;
   }
   if (!is_accepted) {
     report_rarely(std::to_string(reply->status),

@@ -10,6 +10,7 @@
 
 #include "base/ports.h"
 #include "push/backlog.h"
+#include "push/early_call.h"
 #include "push/ending.h"
 #include "push/losses.h"
 #include "push/run_numbers.h"
@@ -82,6 +83,10 @@ class Spool {
     std::map<std::size_t, Handle> calls;  // By item.
     Handle timer;                         // Nothing more is sent while it runs.
     std::set<std::string> has;            // Of Upload::needs.
+    // Whether the origin has asked for early playlists, in a prompt reply to this queue's last segment.
+    bool takes_early = false;
+    std::unique_ptr<EarlyCall> early;  // For the item `early_index`.
+    std::size_t early_index = 0;
   };
   // A segment is settled once an origin has accepted its file, and then a playlist that lists it.
   struct Unsettled {
@@ -115,7 +120,9 @@ class Spool {
   void settle(Queue& queue, const Upload& accepted);
   Call call_for(std::uint64_t run, const File& file) const;
   void send_due(std::size_t origin);
+  Call call_in_turn(Queue& queue, std::size_t index, const File& file) const;
   void send(Queue& queue, std::size_t origin);
+  void send_early(Queue& queue, std::size_t origin);
   void on_reply(Queue& queue, std::size_t origin, std::size_t index, const std::string& path,
                 const Result<http::Response>& reply);
   bool must_retry(std::size_t origin, const Result<http::Response>& reply);

@@ -5,6 +5,7 @@
 #include "ingest/access/restriction_orders.h"
 #include "ingest/gateway/checks.h"
 #include "ingest/gateway/condense.h"
+#include "ingest/gateway/early_playlists.h"
 #include "ingest/gateway/gzip.h"
 #include "ingest/gateway/identity.h"
 #include "ingest/gateway/outbox.h"
@@ -71,10 +72,6 @@ class Echoes {
  private:
   static constexpr std::size_t kMostBytes = std::size_t{64} << 20;
   static constexpr std::size_t kOverhead = 1024;
-
-  static std::string key_of(const Location& where) {
-    return fmt::format("{}{}/{}", where.channel, text_of(where.label), where.path);
-  }
 
   Table<Bytes> texts_;
   std::size_t bytes_ = 0;
@@ -217,21 +214,18 @@ class Gateway::Parts {
                         .max_channels = static_cast<std::uint32_t>(settings.max_channels),
                         .is_unique = where->label.start && request.header("Tidewave-Run") == "unique",
                         .age = parse_number<std::uint32_t>(request.header(kAgeHeader)).value_or(0) * 1ms};
-    PendingUpload upload{
-        *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
+    PendingUpload upload{*where, {.channel = where->channel, .sender = sender}, {}, size, times};
     upload.digest = body->digest();
     upload.hints.is_sent_to_all = is_sent_to_all(request);
     upload.credential = credential_of(request).value_or("");
     upload.has_priority = settings.of(where->channel).priority;
     upload.is_low_latency = settings.of(where->channel).low_latency;
+    if (is_playlist(where->path)) return take_playlist(std::move(upload), bytes, request, responder);
+    upload.fact.stamp = next_stamp();
     if (outbox_.join(upload, responder)) return;
-    if (!is_playlist(where->path)) upload.body = *body;
+    upload.body = *body;
     const Outbox::Id id = outbox_.reserve(std::move(upload), responder);
-    if (is_playlist(where->path)) {
-      return read(id, {*where, bytes, std::string(request.header("Host")),
-                       credential_of(request).value_or(""), settings.of(where->channel),
-                       publisher.ledger().state().stored_settings().version_of(where->channel)});
-    }
+    early_playlists_.came(*where);
     const auto send = [this, id, path = where->path, reader = keys_.reader_for(where->channel, bytes.view()),
                        body = *body](std::vector<Digest> parts) {
       const auto read = [=, this, parts = std::move(parts)] {
@@ -269,6 +263,32 @@ class Gateway::Parts {
   LeftOutReport left_out_report;
 
  private:
+  void take_playlist(PendingUpload upload, const Bytes& text, const http::Request& request,
+                     const http::Responder& responder) {
+    const std::string_view after = request.header(kAfterHeader);
+    const std::string& channel = upload.where.channel;
+    PlaylistUpload playlist{upload.where,
+                            text,
+                            std::string(request.header("Host")),
+                            upload.credential,
+                            settings.of(channel),
+                            publisher.ledger().state().stored_settings().version_of(channel)};
+    // Only where no name has two contents can a playlist be decided before its files are.
+    upload.is_early = !after.empty() && upload.fact.sender.is_unique;
+    const auto file = upload.is_early ? Location::of_target(after) : upload.where;
+    const bool waits = upload.is_early && file && !has_come(*file);
+    auto take = [this, upload = std::move(upload), playlist = std::move(playlist), responder]() mutable {
+      upload.fact.stamp = next_stamp();
+      if (!outbox_.join(upload, responder)) read(outbox_.reserve(std::move(upload), responder), playlist);
+    };
+    waits ? early_playlists_.hold(*file, text.size(), responder, std::move(take)) : take();
+  }
+
+  bool has_come(const Location& file) const {
+    const NameNote* name = publisher.ledger().notes().name(file.channel, file.label, file.path);
+    return outbox_.has(file) || (name != nullptr && !name->files.empty());
+  }
+
   // The key may have been withdrawn by a change that this origin has yet to hear of.
   void answer_read(const Location& where, const std::string& credential, const http::Responder& responder) {
     if (http::Response reply = read_back(where); reply.status != 200) return responder.send(std::move(reply));
@@ -373,6 +393,7 @@ class Gateway::Parts {
   Outbox outbox_;
   PartOutbox part_outbox_;
   ReadQueue reads_;
+  EarlyPlaylists early_playlists_{scheduler};
   Echoes echoes_;
   UploadedKeys keys_;
   Stamp stamp_;

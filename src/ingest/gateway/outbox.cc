@@ -23,6 +23,8 @@ constexpr Duration kReplyPoll = 20ms;
 // After this long a segment is of no use to live viewers.
 constexpr Duration kRetryFor = 30s;
 constexpr int kUsualCommitTimes = 3;  // To store an upload, to wait for the entry under way, and for its own.
+// Between nearer origins, a playlist that is sent beside its segment gains less than its connection costs.
+constexpr Duration kWorthSharingACommit = 10ms;
 constexpr std::size_t kJobOverhead = 1024;
 // Of one channel's facts. One fact may be heavier.
 constexpr std::size_t kMostSubmitted = 128 << 10;
@@ -94,13 +96,22 @@ bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t 
          (lanes == channels_.end() || lanes->second.bytes + size <= limit / 2);
 }
 
-bool Outbox::join(const PendingUpload& upload, const http::Responder& responder) {
-  const Lanes* lanes = find_note(channels_, upload.where.channel);
-  const auto* namesakes = lanes == nullptr ? nullptr : find_note(lanes->jobs, name_of(upload.where.path));
-  if (namesakes == nullptr) return false;
+std::optional<Outbox::Id> Outbox::newest_to(const Location& where) const {
+  const Lanes* lanes = find_note(channels_, where.channel);
+  const auto* namesakes = lanes == nullptr ? nullptr : find_note(lanes->jobs, name_of(where.path));
+  if (namesakes == nullptr) return std::nullopt;
   const auto newest = std::find_if(namesakes->rbegin(), namesakes->rend(),
-                                   [&](Id id) { return jobs_.at(id).upload.where == upload.where; });
-  if (newest == namesakes->rend()) return false;
+                                   [&](Id id) { return jobs_.at(id).upload.where == where; });
+  return newest == namesakes->rend() ? std::nullopt : std::optional(*newest);
+}
+
+bool Outbox::has(const Location& where) const {
+  return newest_to(where).has_value();
+}
+
+bool Outbox::join(const PendingUpload& upload, const http::Responder& responder) {
+  const std::optional<Id> newest = newest_to(upload.where);
+  if (!newest) return false;
   Job& job = jobs_.at(*newest);
   if (job.is_released || job.upload.digest != upload.digest || job.upload.credential != upload.credential)
     return false;
@@ -166,6 +177,7 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
       if (other.is_released || other.upload.where.label != where.label) continue;
       if (path != where.path && !(playlist != nullptr && may_name(*playlist, path))) continue;
       if (!awaited.insert(path).second) continue;
+      if (job.upload.is_early && other.upload.body && other.is_submitted) continue;
       job.blockers.insert(earlier);
       other.blocked.push_back(id);
       if (path == where.path) break;
@@ -291,9 +303,11 @@ void Outbox::submit(Id id) {
   }
   const std::size_t weight = kJobOverhead + weigh(job.upload.fact);
   lanes.submitted += weight;
+  job.is_submitted = true;
   publisher_.submit(job.upload.fact,
                     [this, id, weight, submitted = scheduler_.now()](Result<IngestResult> verdict) {
                       Job& decided = jobs_.at(id);
+                      decided.is_submitted = false;
                       if (const std::optional<Instant> since = decided.in_window_since; since && verdict) {
                         queue_of(decided.upload)
                             .window()
@@ -314,6 +328,18 @@ void Outbox::submit(Id id) {
                       jobs_.at(id).reply_deadline = nullptr;
                       await_reply(id, *verdict, scheduler_.now());
                     });
+  if (job.upload.body) let_early_playlists_follow(id, job);
+}
+
+// At once, so that they are in the file's entry.
+void Outbox::let_early_playlists_follow(Id id, Job& file) {
+  for (const Id waiting : std::vector(file.blocked)) {
+    Job& playlist = jobs_.at(waiting);
+    if (!playlist.upload.is_early) continue;
+    std::erase(file.blocked, waiting);
+    playlist.blockers.erase(id);
+    if (playlist.blockers.empty()) begin(waiting);
+  }
 }
 
 void Outbox::end_submission(const std::string& channel, std::size_t weight) {
@@ -437,6 +463,8 @@ void Outbox::answer_by(Id id, Duration wait) {
 void Outbox::answer(Job& job, http::Response response) {
   if (job.upload.is_low_latency)
     response.headers = Bytes(fmt::format("{}{}: 1\r\n", response.headers.view(), kPartsHeader));
+  if (job.upload.fact.sender.is_unique && publisher_.least_commit_time() >= kWorthSharingACommit)
+    response.headers = Bytes(fmt::format("{}{}: 1\r\n", response.headers.view(), kAfterHeader));
   for (const http::Responder& responder : std::exchange(job.responders, {})) {
     monitor_.note_answered(scheduler_.now() - job.received);
     note_answer(responder, scheduler_.now());

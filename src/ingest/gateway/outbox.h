@@ -2,7 +2,8 @@
 //
 // Packagers neither retry nor, mostly, read replies, so the outbox retries by itself, also after it has had
 // to answer 503. Uploads to one path are submitted in order. A playlist waits for the files that it names and
-// that arrived here before it, and for its channel's turn (upload_queue.h). Belongs to one event loop.
+// that arrived here before it, and for its channel's turn (upload_queue.h). An early one waits only until
+// those files have been submitted, and so shares their entry. Belongs to one event loop.
 #pragma once
 
 #include <algorithm>
@@ -29,6 +30,7 @@ struct PendingUpload {
   Digest digest;  // Of the request's body.
   bool has_priority = false;
   bool is_low_latency = false;  // Its reply says so, for `tidewave push`.
+  bool is_early = false;        // A playlist with kAfterHeader.
   CopyHints hints;
   std::string credential;
 };
@@ -43,6 +45,8 @@ class Outbox {
   std::size_t bytes() const { return bytes_; }
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit, std::size_t in_parts) const;
+  // Whether an upload to there is being seen through.
+  bool has(const Location& where) const;
   // Lets a master, or any upload while uploads are queuing, share the work and the reply of one that it
   // repeats.
   bool join(const PendingUpload& upload, const http::Responder& responder);
@@ -74,6 +78,7 @@ class Outbox {
     Duration longest_delay{};  // Of its channel, while its reply has waited.
     bool is_copy = false;      // As in Delays.
     bool is_queued = false;
+    bool is_submitted = false;  // And awaits its verdict.
     bool has_had_turn = false;  // For this attempt.
     std::optional<Instant> in_window_since;
     std::string obstacle = "long playlists are waiting to be read";
@@ -92,6 +97,7 @@ class Outbox {
     Instant replies_read_until;  // Reading a reply copies the channel's notes, so they take turns.
   };
 
+  std::optional<Id> newest_to(const Location& where) const;
   void set_size(PendingUpload& upload, std::size_t size);
   void wait_for_earlier(Id id, Job& job);
   void begin(Id id);
@@ -103,6 +109,7 @@ class Outbox {
   Duration overloaded_for() const;
   void note_wait(const Job& job, Instant now);
   void submit(Id id);
+  void let_early_playlists_follow(Id id, Job& file);
   void end_submission(const std::string& channel, std::size_t weight);
   void store(Id id, VerifiedBody body);
   bool follow_settings(Job& job) const;
