@@ -88,6 +88,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Changing the text of playlists in a running cluster](playlist-format.md)
 - [What players make of our playlists, and what packagers send](playlist-text.md)
 - [Releasing segments to a thousand sites](releases.md)
+- [Fetching a segment while the origins agree](announcements.md)
 - [Keeping each site's ceilings and release outside the events](sites-outside-events.md)
 - [Listing one variant's segments in another's playlist](splicing.md)
 - [Every answer waits for its proof](proof-for-every-answer.md)

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "cache/early_fetcher.h"
 #include "cache/fetch/filler.h"
 #include "cache/replication/follower.h"
 #include "cache/site_pool.h"
@@ -54,6 +55,7 @@ class SegmentCache {
   void follow_relays();
   std::optional<Ready> vouch();
   void vouch_if_news();
+  bool fetches_early() const;
   void await_cells_requests();
   bool is_late_itself() const;
   bool shares_full_link() const;
@@ -71,6 +73,8 @@ class SegmentCache {
   Ranking shields_;
   SitePool pool_;
   Filler filler_;
+  EarlyFetcher early_{filler_, [this] { follower_.hurry(); }};
+  Instant no_early_fetches_until_ = Instant::min();
   Readiness readiness_;
   Handover handover_;
   bool has_neighbour_ = false;

@@ -270,6 +270,14 @@ inline bool are_current(const SettingsVersions& versions, const timeline::Stored
                              [&](const auto& one) { return stored.version_of(one.first) == one.second; });
 }
 
+// How an origin has announced an upload to the caches (cache/replication/announcement.h).
+struct AnnouncedAs {
+  std::uint64_t serial = 0;
+  timeline::TrackId track = 0;
+
+  TIDEWAVE_TAGS(AnnouncedAs, (1, serial), (2, track));
+};
+
 struct IngestRequest {
   std::string channel;  // Empty for a ceiling or a release.
   std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch,
@@ -284,9 +292,10 @@ struct IngestRequest {
   std::vector<std::string> settings_given;  // The names of those that a StoreSettings sets or removes.
   // The number of the edition by which its key was checked. It has no effect unless that is still the last.
   std::optional<std::uint64_t> edition;
+  std::optional<AnnouncedAs> announced;
 
   TIDEWAVE_TAGS(IngestRequest, (1, channel), (2, what), (3, stamp), (4, sender), (5, order),
-                (6, settings_versions), (7, key), (8, settings_given), (9, edition));
+                (6, settings_versions), (7, key), (8, settings_given), (9, edition), (20, announced));
 };
 
 // What became of a fact. It holds once the decision's record, and every record before it, is committed.

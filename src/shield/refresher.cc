@@ -18,11 +18,13 @@ constexpr Duration kSuspectFor = 2s;
 }  // namespace
 
 Refresher::Refresher(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics,
-                     const Fleet& fleet, std::string shield_name, Advanced advanced)
+                     const Fleet& fleet, std::string shield_name, Advanced advanced,
+                     std::function<void()> announced)
     : scheduler_(scheduler),
       transport_(transport),
       name_(std::move(shield_name)),
       advanced_(std::move(advanced)),
+      announced_(std::move(announced)),
       replica_(scheduler, transport, metrics, std::bind_front(&Refresher::on_step, this)) {
   feed_.sign_with(transport_);
   reconfigure(fleet);
@@ -101,6 +103,7 @@ void Refresher::probe_origins() {
   cache::Query query = replica_.query(cluster_id_, name_);
   for (auto& [edge, report] : std::exchange(reports_, {})) query.reports.push_back(std::move(report));
   query.ready = ready_.take();
+  query.wants_announced = cache::kAllChannels;
   query.places = places_.ask(now);
   for (Origin& origin : origins_) {
     query.wants_backlog = replica_.takes_backlog_from(origin.link->parent().address);
@@ -135,9 +138,18 @@ void Refresher::on_frame(std::size_t index, const Result<cache::Frame>& frame) {
     }
   }
   make_mark();
+  if (absorbed) hear_announcements(index, *frame);
   if (new_entries_.empty() || !frame) return;
   const bool has_caught_up = frame->reply.update.position == state().position();
   advanced_(has_caught_up ? std::exchange(new_entries_, {}) : std::deque<Bytes>());
+}
+
+void Refresher::hear_announcements(std::size_t origin, const cache::Frame& frame) {
+  for (const cache::Announced& heard : frame.reply.announced) {
+    if (heard.origin != origin || !announcements_.add(heard, frame.received)) continue;
+    server_.on_entries();
+    announced_();
+  }
 }
 
 void Refresher::on_step(const std::optional<Bytes>& entry, const timeline::State& state) {

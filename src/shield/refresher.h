@@ -32,13 +32,15 @@ class Refresher {
   // backlog are kept until its end, as only that shows how old they are.
   using Advanced = std::function<void(const std::deque<Bytes>& entries)>;
 
-  Refresher(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
-            std::string shield_name, Advanced advanced);
+  Refresher(
+      Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
+      std::string shield_name, Advanced advanced, std::function<void()> announced = [] {});
 
   void reconfigure(const Fleet& fleet);
 
   overload::PlacesTable& places() { return places_; }
   cache::LogPublisher& feed() { return feed_; }
+  const cache::AnnouncementBoard& announcements() const { return announcements_; }
   cache::FeedServer& server() { return server_; }
   const timeline::State& state() const { return feed_.state(); }
   // Of the newest mark. None before the first, also after a freeze.
@@ -82,6 +84,7 @@ class Refresher {
   std::optional<cache::FreshnessMark> mark() const;
   void probe_origins();
   void on_frame(std::size_t index, const Result<cache::Frame>& frame);
+  void hear_announcements(std::size_t origin, const cache::Frame& frame);
   void on_step(const std::optional<Bytes>& entry, const timeline::State& state);
   void make_mark();
   void note_laggards(Instant now);
@@ -91,8 +94,10 @@ class Refresher {
   std::string cluster_id_;
   std::string name_;
   Advanced advanced_;
+  std::function<void()> announced_;
   cache::LogPublisher feed_;
-  cache::FeedServer server_{scheduler_, feed_, [this] { return mark(); }};
+  cache::AnnouncementBoard announcements_;
+  cache::FeedServer server_{scheduler_, feed_, [this] { return mark(); }, &announcements_};
   cache::CachedTimeline replica_;
   std::deque<Bytes> new_entries_;
 

@@ -1,6 +1,7 @@
 #include "shield/routes.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <tuple>
 #include <utility>
@@ -21,6 +22,12 @@ Routes::Routes(const Fleet& fleet, std::string_view shield_name, const Refresher
 std::optional<std::size_t> Routes::rank(const Digest& digest) const {
   if (!listed_) return std::nullopt;
   return shields_above(digest).size();
+}
+
+bool Routes::is_within_reach(const timeline::Object& object) const {
+  if (std::popcount(object.holders) > 1 || !shields_above(object.digest).empty()) return true;
+  const std::vector<std::size_t> origins = origins_to_ask(object, false);
+  return !origins.empty() && (object.holders >> origins.front() & 1) != 0;
 }
 
 cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref, const cache::OriginTally& tally) const {

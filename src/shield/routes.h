@@ -30,6 +30,9 @@ class Routes {
   const std::string& region() const { return region_; }
   // None while this shield is drained.
   std::optional<std::size_t> rank(const Digest& digest) const;
+  // Whether an announced object has got so far that asking for it costs no more than it will once it is
+  // listed.
+  bool is_within_reach(const timeline::Object& object) const;
   cache::Filler::Plan plan(const cache::ObjectRef& ref, const cache::OriginTally& tally) const;
 
  private:

@@ -38,7 +38,8 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       refreshes_(metrics.counter(kRefreshes)),
       unauthorized_(metrics.counter(kUnauthorized)),
       refresh_age_(metrics.gauge(kRefreshAge)),
-      refresher_(scheduler, transport, metrics, fleet, name_, std::bind_front(&Shield::on_advanced, this)),
+      refresher_(scheduler, transport, metrics, fleet, name_, std::bind_front(&Shield::on_advanced, this),
+                 [this] { fills_.on_advanced(); }),
       routes_(fleet, name_, refresher_),
       filler_(
           scheduler, transport, metrics, kPolicy,
@@ -48,7 +49,8 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
              {.state = [this]() -> const timeline::State& { return refresher_.state(); },
               .cut_off = [this] { return refresher_.cut_off(); },
               .hurry = [this] { refresher_.hurry(); },
-              .has_spare_fetch = std::bind_front(&Shield::has_spare_fetch, this)}) {
+              .has_spare_fetch = std::bind_front(&Shield::has_spare_fetch, this),
+              .find_announced = std::bind_front(&Shield::find_announced, this)}) {
   reconfigure(fleet, settings);
 }
 
@@ -102,6 +104,12 @@ void Shield::answer_refresh(const http::Request& request, const http::Responder&
 
 bool Shield::has_spare_fetch(const Digest& digest) const {
   return filler_.origin_tally().requests_ever(digest) < cache::OriginTally::kRequests;
+}
+
+std::optional<cache::ObjectRef> Shield::find_announced(const cache::ShieldFill& fill) const {
+  const auto announcement = refresher_.announcements().find(fill.channel, fill.name);
+  const auto ref = announcement ? cache::ref_of(*announcement, state()) : std::nullopt;
+  return ref && (!ref->is_announced || routes_.is_within_reach(ref->located.object)) ? ref : std::nullopt;
 }
 
 void Shield::on_advanced(const std::deque<Bytes>& entries) {

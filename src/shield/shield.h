@@ -38,6 +38,7 @@ class Shield final : public http::Handler, public Node {
  private:
   void answer_refresh(const http::Request& request, const http::Responder& responder);
   bool has_spare_fetch(const Digest& digest) const;
+  std::optional<cache::ObjectRef> find_announced(const cache::ShieldFill& fill) const;
   void on_advanced(const std::deque<Bytes>& entries);
   bool is_mostly_lowered(const timeline::Event& event, timeline::TrackId track) const;
   // If this shield is among the object's first `copies` keepers.

@@ -35,7 +35,20 @@ TEST_F(Releases, ASlotIsListedOnceItIsReleasedAndCachesSeeItBefore) {
   match.commit({Release{now()}});
   EXPECT_EQ(listed("north"), 3);
   EXPECT_FALSE(has_unreleased(match.state));
-  EXPECT_FALSE(match.attempt({Release{now() + 1}}));
+  EXPECT_FALSE(match.attempt({Release{now() + 2}}));
+}
+
+TEST_F(Releases, AnEntryCanReleaseItsOwnSlotsFromLevelThreeOn) {
+  match.commit({match.next_segment(0), match.next_segment(1), match.next_segment(2),
+                Release{now() + 1, {{"south", now()}}}});
+  EXPECT_EQ(listed("north"), 2);
+  EXPECT_EQ(listed("south"), 1);
+
+  const Broadcast earlier({.awaits_release = true}, kLevelThree - 1);
+  const Position next = earlier.state.position() + 1;
+  EXPECT_TRUE(earlier.attempt({Release{next - 1, {{"north", 0}}}}));
+  EXPECT_FALSE(earlier.attempt({Release{next}}));
+  EXPECT_FALSE(earlier.attempt({Release{next - 1, {{"north", 0}}, "", {{"match", next, {0}}}}}));
 }
 
 TEST_F(Releases, AFallingCeilingLowersWhatItsSiteHasNotBeenGiven) {
@@ -93,7 +106,7 @@ TEST_F(Releases, AreRefusedWithNumbersThatNoSiteHas) {
   EXPECT_FALSE(match.attempt({Release{.lags = "\1\1"}}));
   EXPECT_FALSE(match.attempt({Release{.lags = "\x80"}}));
   EXPECT_FALSE(match.attempt({Release{.channels = {{"match", now(), {1}}}}}));
-  EXPECT_FALSE(match.attempt({Release{.channels = {{"match", now() + 1, {0}}}}}));
+  EXPECT_FALSE(match.attempt({Release{.channels = {{"match", now() + 2, {0}}}}}));
 }
 
 TEST_F(Releases, OfOneChannelReachOnlyItsSitesAndNoLaterCeilingLowersThem) {

@@ -63,9 +63,14 @@ void FillServer::serve(const Caller& caller, ShieldFill fill, http::Responder re
 void FillServer::on_advanced() {
   while (!ahead_.empty() && ahead_.begin()->first <= owner_.state().position())
     look_up(ahead_.extract(ahead_.begin()).mapped());
+  for (const HeldId id : std::exchange(unannounced_, {})) look_up(id);
 }
 
 std::optional<ObjectRef> FillServer::find(const ShieldFill& fill) {
+  if (fill.is_announced) {
+    const auto listed = ObjectRef::find(owner_.state(), fill.channel, fill.event, fill.name);
+    return listed ? listed : owner_.find_announced(fill);
+  }
   std::optional<ObjectRef> ref;
   const bool is_known = pages_.read_at_once(
       [&](const timeline::PageSource& pages) { ref = find_fill(owner_.state(), fill, pages); });
@@ -96,6 +101,10 @@ void FillServer::look_up(HeldId id) {
   const auto request = request_of(id);
   if (!request) return;
   const ShieldFill& fill = request->fill;
+  if (fill.is_announced) {
+    const auto ref = find(fill);
+    return ref ? fetch(id, ref) : unannounced_.push_back(id);
+  }
   if (const auto ref = ObjectRef::find(owner_.state(), fill.channel, fill.event, fill.name))
     return fetch(id, ref);
   const auto ref = std::make_shared<std::optional<ObjectRef>>();
@@ -144,6 +153,7 @@ void FillServer::expire_held() {
     answer(held_.begin()->first,
            owner_.cut_off() ? cut_off_response() : http::Response{.status = kStatusAskAgain});
   std::erase_if(ahead_, [&](const auto& waiting) { return !held_.contains(waiting.second); });
+  std::erase_if(unannounced_, [&](HeldId id) { return !held_.contains(id); });
   if (held_.empty()) return expiry_timer_.reset();
   // Deadlines close together share one pass.
   const Duration wait = std::max<Duration>(held_.begin()->second.since - since, 50ms);

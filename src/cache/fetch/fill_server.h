@@ -23,12 +23,16 @@ class FillServer {
     std::function<void()> hurry = [] {};
     // For an object that it has: whether to send kSpareFetchHeader.
     std::function<bool(const Digest&)> has_spare_fetch = [](const Digest&) { return false; };
+    // None while it is not to be fetched.
+    std::function<std::optional<ObjectRef>(const ShieldFill&)> find_announced = [](const ShieldFill&) {
+      return std::nullopt;
+    };
   };
 
   FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler& filler, Owner owner);
 
   void serve(const Caller& caller, ShieldFill fill, http::Responder responder);
-  // Call when the state has moved.
+  // Call when the state has moved, or more is announced.
   void on_advanced();
 
  private:
@@ -67,6 +71,7 @@ class FillServer {
   std::map<HeldId, Held> held_;  // The oldest first.
   HeldId last_held_ = 0;
   std::multimap<timeline::Position, HeldId> ahead_;  // Fills that name a position not reached yet.
+  std::vector<HeldId> unannounced_;
   Handle expiry_timer_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cache/fetch/join_parts.h"
+#include "cache/replication/announcement.h"
 #include "timeline/parts.h"
 
 namespace tidewave::cache {
@@ -60,6 +61,7 @@ void Filler::set_memory_limit(std::uint64_t limit, std::uint64_t spare) {
 
 void Filler::get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, Lookup)> done, Want want,
                  std::function<bool()> is_wanted) {
+  note_wanted(ref);
   auto held = stored(ref);
   const Lookup lookup = held || (disk_ && disk_->can_read(ref.digest())) ? Lookup::kHit
                         : fetches_.contains(ref.digest())                ? Lookup::kCollapsed
@@ -71,12 +73,27 @@ void Filler::get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, 
 }
 
 void Filler::prefetch(const ObjectRef& ref, Done done) {
+  note_wanted(ref);
   auto held = stored(ref);
   if (!held) return join(ref, {std::move(done)}, {.awaited = false});
   // A segment of one part has that part's checksum, and parts are not kept.
-  if (!ref.located.is_part && should_keep_(ref.digest()) && store_.keep_spare(ref.digest()) && disk_)
-    disk_->put(*held, Listing::of(ref));
+  if (!ref.located.is_part && should_keep_(ref.digest())) keep(ref, *held);
   if (done) done(*std::move(held));
+}
+
+void Filler::fetch_ahead(const ObjectRef& ref, Done done) {
+  auto held = stored(ref);
+  held ? done(*std::move(held)) : join(ref, {std::move(done)}, {.awaited = false});
+}
+
+void Filler::note_wanted(const ObjectRef& ref) {
+  if (ref.live() && !ref.is_announced) wanted_(ref);
+}
+
+// For a spare copy.
+void Filler::keep(const ObjectRef& ref, const VerifiedBody& body) {
+  if (store_.keep_spare(ref.digest()) && disk_ && should_keep_(ref.digest()))
+    disk_->put(body, Listing::of(ref));
 }
 
 std::optional<VerifiedBody> Filler::stored(const ObjectRef& ref) {
@@ -116,9 +133,12 @@ void Filler::give_up_unless_asked(Fetch& fetch) {
   fetch.running.reset();
   leave_rewind_place(fetch);
   fetch.queued = fetch.is_stopped = true;
-  fetch.timer = context_.scheduler.after(2 * kLongestHold, [this, &fetch] {
-    for (const Waiter& waiter : remove_fetch(fetch)) waiter.done(fail("the site has been lowered"));
-  });
+  fetch.timer = context_.scheduler.after(2 * kLongestHold,
+                                         [this, &fetch] { give_up(fetch, {"the site has been lowered"}); });
+}
+
+void Filler::give_up(Fetch& fetch, const Error& error) {
+  for (const Waiter& waiter : remove_fetch(fetch)) waiter.done(fail(error));
 }
 
 std::vector<Filler::Waiter> Filler::remove_fetch(Fetch& fetch) {
@@ -127,7 +147,7 @@ std::vector<Filler::Waiter> Filler::remove_fetch(Fetch& fetch) {
 }
 
 void Filler::follow(const timeline::State& state) {
-  state_ = state;
+  if (std::exchange(state_, state).position() != state.position()) follow_announced();
   if (policy_.keep_trying > 0s) drop_unlisted(state);
   const Instant now = context_.scheduler.now();
   if (now < next_sweep_) return;
@@ -137,19 +157,50 @@ void Filler::follow(const timeline::State& state) {
   context_.origins.sweep(state);
 }
 
+void Filler::follow_announced() {
+  for (auto& [digest, fetch] : fetches_) {
+    if (const auto listed = fetch.ref.is_announced ? fetch.ref.as_listed_in(state_) : std::nullopt)
+      on_listed(fetch, *listed);
+  }
+  const Instant oldest = context_.scheduler.now() - Store::kLiveFor;
+  for (auto& [ref, came] : std::exchange(announced_, {})) {
+    const auto listed = ref.as_listed_in(state_);
+    if (!listed && came > oldest) announced_.emplace_back(std::move(ref), came);
+    if (const auto body = listed ? stored(*listed) : std::nullopt; body && !planner_(*listed).spare)
+      keep(*listed, *body);
+  }
+}
+
+void Filler::on_listed(Fetch& fetch, const ObjectRef& listed) {
+  fetch.ref = listed;
+  begin_timing(fetch);
+  if (fetch.running) {
+    fetch.timer.reset();
+    fetch.running->on_listed();
+  } else if (std::exchange(fetch.awaits_listing, false)) {
+    start_fetch(fetch);
+  }
+}
+
+void Filler::begin_timing(Fetch& fetch) {
+  fetch.began = context_.scheduler.now();
+  fetch.bytes_before = context_.bytes_from_shields;
+  fetch.verified_before = verified_bytes_;
+}
+
 // Parents know an object by its name, so they refuse such a fetch for good. Whoever wants the same bytes
 // under another name must begin their own.
 void Filler::drop_unlisted(const timeline::State& state) {
   std::vector<Digest> unlisted;
   for (const auto& [digest, fetch] : fetches_) {
     const ObjectRef& ref = fetch.ref;
-    if (state.position() > ref.located.position && !ref.is_listed_in(state)) unlisted.push_back(digest);
+    if (!ref.is_announced && state.position() > ref.located.position && !ref.is_listed_in(state))
+      unlisted.push_back(digest);
   }
   for (const Digest& digest : unlisted) {
     Fetch& fetch = fetches_.at(digest);
     leave_rewind_place(fetch);
-    for (const Waiter& waiter : remove_fetch(fetch))
-      waiter.done(fail("the timeline no longer lists it under that name"));
+    give_up(fetch, {"the timeline no longer lists it under that name"});
   }
   start_queued_rewinds();
 }
@@ -176,9 +227,7 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
 
   if (is_new) {
     fetch.ref = ref;
-    fetch.began = context_.scheduler.now();
-    fetch.bytes_before = context_.bytes_from_shields;
-    fetch.verified_before = verified_bytes_;
+    begin_timing(fetch);
     fetch.pause = policy_.pause;
     if (disk_ && disk_->can_read(ref.digest())) {
       ref.live() ? read_from_disk(fetch) : enqueue(fetch, Queue::kDisk);
@@ -186,7 +235,10 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
       fetch.parts = parts_to_join(ref);
       fetch.parts.empty() ? ask_parents(fetch) : fetch_parts(fetch);
     }
+  } else if (ref.is_announced) {
+    return;
   } else {
+    if (fetch.ref.is_announced) on_listed(fetch, ref);
     for (const ObjectRef& part : fetch.parts) {
       if (fetches_.contains(part.digest())) join(part, {}, fetch.want);
     }
@@ -303,6 +355,11 @@ void Filler::start_fetch(Fetch& fetch) {
   assert(!fetch.reads_disk && fetch.parts.empty() && !fetch.failure);
   fetch.queued = false;
   fetch.timer.reset();
+  if (fetch.ref.is_announced) {
+    fetch.timer = context_.scheduler.after(
+        fetch.began + kAnnouncedFor - context_.scheduler.now(),
+        [this, &fetch] { give_up(fetch, {"it was announced, but has not been published"}); });
+  }
   if (fetch.want.insists) context_.origins.insist(fetch.ref.digest(), context_.scheduler.now());
   Plan plan = planner_(fetch.ref);
   fetch.last = fetch.last.value_or(plan.last);
@@ -319,7 +376,8 @@ void Filler::start_fetch(Fetch& fetch) {
 void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
   assert(verified.digest() == fetch.ref.digest());
   const Instant now = context_.scheduler.now();
-  spare |= fetch.ref.located.is_part;
+  spare |= fetch.ref.located.is_part || fetch.ref.is_announced;
+  if (fetch.ref.is_announced) announced_.emplace_back(fetch.ref, now);
   make_room(Store::cost(verified));
   const VerifiedBody sendable = verified.for_sending();
   const VerifiedBody body = sendable.keeping(bodies_.charge(Store::cost(sendable)));
@@ -337,6 +395,8 @@ void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) 
 }
 
 void Filler::on_failure(Fetch& fetch, const Error& error) {
+  fetch.awaits_listing = fetch.ref.is_announced;
+  if (fetch.awaits_listing) return;
   const Duration pause = std::exchange(fetch.pause, std::min(2 * fetch.pause, kLongestPause));
   if (context_.scheduler.now() - fetch.began < policy_.keep_trying) {
     // Jittered, so that a fleet which failed together does not come back together.

@@ -5,7 +5,8 @@
 // is answered exactly once, by that fetch. Rewinds queue for as many places as the path needs, and
 // live fetches never queue. A body counts against the node's memory from its place in a queue until its last
 // reply has gone, also after eviction, and a rewind gets no place while there is no room.
-// A segment that has just had parts is made of those.
+// A segment that has just had parts is made of those. One that is only announced gets one try, is kept as a
+// spare copy, and says nothing of the links. All that changes once the timeline lists it.
 // Belongs to one loop.
 #pragma once
 
@@ -78,6 +79,8 @@ class Filler {
            Want want = {true, false}, std::function<bool()> is_wanted = nullptr);
   // Calls `done`, if given, as get() does. It does not count as a lookup.
   void prefetch(const ObjectRef& ref, Done done = nullptr);
+  // The same for what nobody has asked for yet.
+  void fetch_ahead(const ObjectRef& ref, Done done);
   std::optional<VerifiedBody> stored(const ObjectRef& ref);
   // In memory or on disk.
   bool holds(const ObjectRef& ref) { return stored(ref) || (disk_ && disk_->can_read(ref.digest())); }
@@ -90,6 +93,8 @@ class Filler {
 
   // `fetched` is called after each fetch that succeeds.
   void on_fetched(std::function<void()> fetched) { fetched_ = std::move(fetched); }
+  // `wanted` is told of each live object that get() or prefetch() is called for.
+  void on_wanted(std::function<void(const ObjectRef&)> wanted) { wanted_ = std::move(wanted); }
   // Lets the fetches under way go last if a new plan says so. Those that no player waits for stop.
   void demote();
 
@@ -179,8 +184,9 @@ class Filler {
     std::vector<Waiter> waiters;
     Want want{.awaited = false};
     std::optional<bool> last;
-    bool queued = false;      // It has yet to start, and is not waiting for its timer.
-    bool is_stopped = false;  // By demote(). Only a player can start it again.
+    bool queued = false;          // It has yet to start, and is not waiting for its timer.
+    bool is_stopped = false;      // By demote(). Only a player can start it again.
+    bool awaits_listing = false;  // It is announced, and its one try has failed.
     std::optional<Queue> place;
     std::uint64_t place_size = 0;  // `ref` may be replaced meanwhile.
     MemoryTally::Charge room;      // While it has a place.
@@ -197,6 +203,7 @@ class Filler {
     std::uint64_t bytes_running = 0;
   };
 
+  void note_wanted(const ObjectRef& ref);
   void join(const ObjectRef& ref, Waiter waiter, Want want);
   std::vector<ObjectRef> parts_to_join(const ObjectRef& ref);
   void fetch_parts(Fetch& fetch);
@@ -212,7 +219,12 @@ class Filler {
   void start_fetch(Fetch& fetch);
   // Ends the fetch, which must have left its place. The caller answers the waiters.
   std::vector<Waiter> remove_fetch(Fetch& fetch);
+  void follow_announced();
+  void on_listed(Fetch& fetch, const ObjectRef& listed);
+  void keep(const ObjectRef& ref, const VerifiedBody& body);
+  void begin_timing(Fetch& fetch);
   void drop_unlisted(const timeline::State& state);
+  void give_up(Fetch& fetch, const Error& error);
   void give_up_unless_asked(Fetch& fetch);
   const Fetch* oldest_live_fetch() const;
   std::optional<ProbeRequest> probe_for(const Fetch& oldest, Instant now) const;
@@ -230,6 +242,7 @@ class Filler {
   FillPolicy policy_;
   Planner planner_;
   std::function<void()> fetched_ = [] {};
+  std::function<void(const ObjectRef&)> wanted_ = [](const ObjectRef&) {};
   std::function<bool(const Digest&)> should_keep_ = [](const Digest&) { return true; };
   metrics::Registry& metrics_;
   Store store_;
@@ -243,6 +256,7 @@ class Filler {
 
   timeline::State state_;
   std::map<Digest, Fetch> fetches_;
+  std::deque<std::pair<ObjectRef, Instant>> announced_;  // Stored, and not listed. With when each came.
   std::map<Queue, Rewinds> rewinds_;
   MemoryTally bodies_;  // Stored or not, and the rewinds that have a place.
   std::uint64_t store_limit_ = 0;

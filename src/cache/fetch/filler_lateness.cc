@@ -30,7 +30,7 @@ bool Filler::late() const {
 
 std::optional<ObjectRef> Filler::stuck_for(Duration span) const {
   for (const auto& [digest, fetch] : fetches_) {
-    if (!fetch.ref.live() || fetch.failure || fetch.last == true) continue;
+    if (!fetch.ref.live() || fetch.ref.is_announced || fetch.failure || fetch.last == true) continue;
     const std::uint64_t received =
         std::max(verified_bytes_ - fetch.verified_before, context_.bytes_from_shields - fetch.bytes_before);
     if (2 * received < fetch.ref.located.object.size &&
@@ -86,7 +86,7 @@ Backlog Filler::backlog_after(timeline::Position position) const {
   for (const auto& [digest, fetch] : fetches_) {
     const timeline::Located& slot = fetch.ref.located;
     // One that has taken longer is listed by now. If the link is to blame, later ones will show it.
-    if (!fetch.ref.live() || fetch.last == true || slot.position <= position ||
+    if (!fetch.ref.live() || fetch.ref.is_announced || fetch.last == true || slot.position <= position ||
         now - fetch.began > kLongestRound)
       continue;
     backlog.first = backlog.missing == 0 ? slot.position : std::min(backlog.first, slot.position);
@@ -110,7 +110,8 @@ const std::map<std::string, Instant>& Filler::live_channels() {
 const Filler::Fetch* Filler::oldest_live_fetch() const {
   const Fetch* oldest = nullptr;
   for (const auto& [digest, fetch] : fetches_) {
-    if (fetch.ref.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
+    if (fetch.ref.live() && !fetch.ref.is_announced && (oldest == nullptr || fetch.began < oldest->began))
+      oldest = &fetch;
   }
   return oldest;
 }
@@ -119,8 +120,8 @@ const Filler::Fetch* Filler::oldest_live_fetch() const {
 bool Filler::is_late(const Fetch& fetch, Instant now) const {
   const Duration judged_after = context_.window.growing(now) ? kLongestRound : kJudgedAfter;
   const Instant since = std::max(fetch.began, context_.links.in_contact_since(now));
-  return congested() && fetch.ref.live() && context_.stalls.running_since(since) > judged_after &&
-         round_takes_too_long(fetch, since, now);
+  return congested() && fetch.ref.live() && !fetch.ref.is_announced &&
+         context_.stalls.running_since(since) > judged_after && round_takes_too_long(fetch, since, now);
 }
 
 // From `since` until the live fetches are complete, at the rate seen since then.

@@ -49,7 +49,7 @@ HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& ref, Route rout
   const Instant now = context_.scheduler.now();
   skip_to_origin(now);
   pass_over_silent_shields(now);
-  if (!route_.empty()) ask_next_source(now);
+  if (may_ask_another()) ask_next_source(now);
   set_timer(now);
 }
 
@@ -58,6 +58,16 @@ void HedgedFetch::set_urgency(Urgency urgency) {
   if (before == urgency) return;
   if (!before.awaited && urgency.awaited && context_.has_regions) tell_neighbours_of_viewer();
   set_timer(context_.scheduler.now());
+}
+
+void HedgedFetch::on_listed() {
+  const Instant now = context_.scheduler.now();
+  for (Attempt& attempt : attempts_) {
+    if (attempt.source.tier == Tier::kOrigin) continue;
+    attempt.progress.began = attempt.progress.last_heard = now;
+    if (attempt.request) attempt.request->progress.began = attempt.request->progress.last_heard = now;
+  }
+  set_timer(now);
 }
 
 // They took the request for a prefetch, and would be as patient. Asking for a byte leaves that request alone.
@@ -476,6 +486,11 @@ bool HedgedFetch::running() const {
   return std::ranges::any_of(attempts_, [](const Attempt& attempt) { return !attempt.failed; });
 }
 
+bool HedgedFetch::may_ask_another() const {
+  if (attempts_.size() == route_.size()) return false;
+  return !ref_.is_announced || (attempts_.empty() && context_.origins.requests_ever(ref_.digest()) == 0);
+}
+
 // An outlier is still asked, which shows when it is well again, but only an origin's turn waits for it.
 bool HedgedFetch::is_raced(const Attempt& attempt) const {
   if (attempts_.size() < route_.size() && route_[attempts_.size()].tier == Tier::kOrigin) return false;
@@ -559,7 +574,7 @@ Instant HedgedFetch::next_piece_due(const Attempt& attempt, Instant now) const {
 
 // None if, as things stand, the next source is not to be asked at all.
 std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
-  if (attempts_.size() == route_.size()) return std::nullopt;
+  if (!may_ask_another()) return std::nullopt;
   const Source& next = route_[attempts_.size()];
   if (leaves_it_to_a_neighbour(next, now)) return std::nullopt;
   if (next.tier == Tier::kShield && has_enough_shields(now) && !is_only_way_left(next, now))

@@ -5,6 +5,8 @@
 // window has room. A further shield takes on pieces that nobody is fetching yet, so a hedge adds a link, and
 // repeats only a piece that is stuck.
 //
+// What is only announced is asked of the first source alone, and so costs one origin fetch at most.
+//
 // Invariant: no source is asked again after wrong bytes or a long silence, and an origin never is.
 // Destroying a fetch cancels its requests. Belongs to
 // one loop.
@@ -40,6 +42,8 @@ class HedgedFetch {
   HedgedFetch& operator=(const HedgedFetch&) = delete;
 
   void set_urgency(Urgency urgency);
+  // Its object is now listed. A cache may have been waiting for that, so its time counts from now.
+  void on_listed();
   // The bytes that it has yet to get from the shields.
   std::size_t outstanding(Instant now) const;
 
@@ -103,6 +107,7 @@ class HedgedFetch {
   void set_timer(Instant now);
 
   bool running() const;
+  bool may_ask_another() const;
   bool awaits_spare_fetch(Instant now) const;
   bool shields_are_silent(Instant now) const;
   bool is_unanswered(Instant now) const;

@@ -28,6 +28,7 @@ void FeedServer::serve(const Query& query, Bytes places, const http::Responder& 
   const bool can_wait =
       subscriber->is_echoed && now < subscriber->probed_at + kLease && now < marks_flow_until_;
   subscriber->cursor.acknowledge(query);
+  subscriber->wants_announced = query.wants_announced;
   subscriber->probe = query.probe;
   subscriber->probed_at = now;
   subscriber->is_echoed = false;
@@ -77,12 +78,18 @@ void FeedServer::push_to_all() {
 void FeedServer::push(Subscriber& subscriber, const FreshnessMark& mark, bool even_without_entries) {
   do {
     Update update = feed_.next(subscriber.cursor);
-    if (!std::exchange(even_without_entries, false) && update.entries.empty()) return;
-    const bool is_bare = subscriber.level_at == update.position && update.unsent == 0 &&
-                         update.entries.empty() && subscriber.places.empty();
+    std::vector<Announced> announced;
+    if (board_ != nullptr) announced = board_->next(subscriber.announced, subscriber.wants_announced);
+    const bool has_news = !update.entries.empty() || !announced.empty();
+    if (!std::exchange(even_without_entries, false) && !has_news) return;
+    const bool is_bare = subscriber.level_at == update.position && update.unsent == 0 && !has_news &&
+                         subscriber.places.empty();
     subscriber.level_at = update.unsent == 0 ? std::optional(update.position) : std::nullopt;
     send(subscriber, mark,
-         {.update = std::move(update), .places = std::exchange(subscriber.places, {}), .is_bare = is_bare});
+         {.update = std::move(update),
+          .places = std::exchange(subscriber.places, {}),
+          .is_bare = is_bare,
+          .announced = std::move(announced)});
   } while (subscriber.responder.is_stream());
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "cache/replication/announcement_board.h"
 #include "cache/replication/log_publisher.h"
 #include "cache/replication/throttle.h"
 
@@ -24,14 +25,14 @@ struct FreshnessMark {
 
 class FeedServer {
  public:
-  // `feed` must outlive it. Nothing is sent while `mark` gives none.
+  // `feed` and `board` must outlive it. Nothing is sent while `mark` gives none.
   FeedServer(Scheduler& scheduler, const LogPublisher& feed,
-             std::function<std::optional<FreshnessMark>()> mark)
-      : scheduler_(scheduler), feed_(feed), mark_(std::move(mark)) {}
+             std::function<std::optional<FreshnessMark>()> mark, const AnnouncementBoard* board = nullptr)
+      : scheduler_(scheduler), feed_(feed), mark_(std::move(mark)), board_(board) {}
 
   // Takes a probe that has passed the owner's checks. `places` goes out in the frame that echoes it.
   void serve(const Query& query, Bytes places, const http::Responder& responder);
-  // Call when the feed has moved.
+  // Call when the feed or the board has moved.
   void on_entries();
   // Call when a cache has a new mark. An origin's is always new, so it answers each probe at once.
   void on_mark(Instant at);
@@ -45,6 +46,8 @@ class FeedServer {
     bool is_echoed = false;
     Bytes places;
     std::optional<timeline::Position> level_at;  // The last frame's position, if it held nothing back.
+    ChannelMask wants_announced = 0;
+    AnnouncementBoard::Cursor announced{};
   };
 
   std::shared_ptr<Subscriber> subscriber_of(const http::Responder& responder);
@@ -55,6 +58,7 @@ class FeedServer {
   Scheduler& scheduler_;
   const LogPublisher& feed_;
   std::function<std::optional<FreshnessMark>()> mark_;
+  const AnnouncementBoard* board_;
   std::vector<std::shared_ptr<Subscriber>> streams_;
   Instant pushed_mark_ = Instant::min();
   Instant marks_flow_until_ = Instant::min();

@@ -197,6 +197,7 @@ void Follower::send_probes(const NeighbourChoice& neighbours, bool awaits_proof)
   for (KnownParent* neighbour : neighbours.followed) sent |= probe(*neighbour, query);
 
   query.ready = ready_();
+  query.wants_announced = wants_announced_();
   // The table of places is most of what probes cost the shields, so a cell takes one copy, from each in turn.
   // A helper is no such copy, as it may still look to this edge for one.
   std::vector<KnownParent*> shields = chosen_shields_;
@@ -248,6 +249,7 @@ void Follower::on_frame(bool is_shield, KnownParent& parent, const Result<Frame>
   judge(is_shield, parent, *frame);
   places_.hear(frame->reply.places, frame->received);
   take_mark(is_shield, member, *frame);
+  if (is_shield) std::ranges::for_each(frame->reply.announced, std::ref(announced_));
 }
 
 Result<> Follower::absorb(bool is_shield, KnownParent& parent, const Update& update) {

@@ -79,6 +79,12 @@ class Follower {
   }
   // Asked once for each probe, and sent to the shields.
   void vouch_by(std::function<ReadySites()> ready) { ready_ = std::move(ready); }
+  // `channels` is asked once for each probe of the shields, and `heard` is told what they announce of those.
+  void take_announcements(std::function<ChannelMask()> channels,
+                          std::function<void(const Announced&)> heard) {
+    wants_announced_ = std::move(channels);
+    announced_ = std::move(heard);
+  }
   // Sends a probe at once, because there is news. News that follows closely shares the next one.
   void hurry() { news_.trigger(); }
   // The same for a request that waits until a later probe is confirmed. Marks confirm those, so many
@@ -129,6 +135,8 @@ class Follower {
   std::function<Uplink()> uplink_by_fills_ = [] { return Uplink::kClear; };
   std::function<void(const Address&, Instant)> shield_answered_ = [](const Address&, Instant) {};
   std::function<ReadySites()> ready_ = [] { return ReadySites(); };
+  std::function<ChannelMask()> wants_announced_ = [] { return ChannelMask{0}; };
+  std::function<void(const Announced&)> announced_ = [](const Announced&) {};
 
   std::map<std::string, overload::Report> reports_;  // By edge.
   FreezeWatch freezes_{scheduler_};

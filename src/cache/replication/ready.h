@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/tags.h"
+#include "cache/replication/announcement.h"
 #include "timeline/state.h"
 
 namespace tidewave::cache {
@@ -14,10 +15,12 @@ struct Ready {
   timeline::Position through = 0;
   // The watched channels that are ready beyond that, and still await their release.
   timeline::ChannelPositions ahead;
+  Foresight foresight;
 
   // Takes the further of each position. It ignores the channels that `state` lacks, which bounds its size.
   void add(const Ready& other, const timeline::State& state) {
     through = std::max(through, other.through);
+    foresight.add(other.foresight);
     for (const auto& [channel, position] : other.ahead) {
       if (state.channel(channel) == nullptr) continue;
       timeline::Position& furthest = ahead[channel];
@@ -31,7 +34,7 @@ struct Ready {
   }
   bool operator==(const Ready&) const = default;
 
-  TIDEWAVE_TAGS(Ready, (1, through), (2, ahead));
+  TIDEWAVE_TAGS(Ready, (1, through), (2, ahead), (3, foresight));
 };
 
 // By site, for the relay that is furthest.

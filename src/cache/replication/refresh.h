@@ -53,9 +53,11 @@ struct Query {
   // Changes when the cache lacks entries that it was sent, so that the parent sends them again.
   std::uint64_t epoch = 0;
   bool awaits_proof = false;  // Viewers wait until this probe is confirmed, so a relay sends its own early.
+  ChannelMask wants_announced = 0;
 
   TIDEWAVE_TAGS(Query, (1, cluster_id), (2, from), (3, known), (4, chain), (5, reports), (6, places),
-                (7, collected), (8, ready), (9, probe), (10, wants_backlog), (11, epoch), (12, awaits_proof));
+                (7, collected), (8, ready), (9, probe), (10, wants_backlog), (11, epoch), (12, awaits_proof),
+                (13, wants_announced));
 };
 
 // What is committed, as far as the answering node knows.
@@ -101,15 +103,16 @@ struct Reply {
   Bytes places;                     // From overload::PlacesTable::answer().
   std::uint64_t probe = 0;          // The newest that the parent has had from this cache.
   Duration held{};                  // From its arrival until the frame was made.
-  // It has no entries or places, and its update is otherwise that of the stream's last frame, and is not
-  // sent. Most frames are such, and take a quarter of the bytes.
+  // It has no entries, places or announcements, and its update is otherwise that of the stream's last frame,
+  // and is not sent. Most frames are such, and take a quarter of the bytes.
   bool is_bare = false;
   // These two give an order of events at the parent, which holds even if its clock has stood still.
   Duration made{};       // Its clock when the frame was made.
   Duration proof_age{};  // Before that, of FreshnessMark::proven.
+  std::vector<Announced> announced;
 
   TIDEWAVE_TAGS(Reply, (1, update), (2, accepted), (3, age), (4, uplink), (5, places), (6, probe), (7, held),
-                (8, is_bare), (9, made), (10, proof_age));
+                (8, is_bare), (9, made), (10, proof_age), (11, announced));
 };
 
 // It follows a zero byte, with which no encoded Reply begins.

@@ -19,6 +19,18 @@ std::optional<ObjectRef> ObjectRef::find(const timeline::State& state, std::stri
   return ObjectRef{std::string(channel), event, name, *located};
 }
 
+std::optional<ObjectRef> ObjectRef::as_listed_in(const timeline::State& state) const {
+  const timeline::Event* found = state.event(channel, event);
+  if (found == nullptr || name.track >= found->tracks.size()) return std::nullopt;
+  const timeline::Track& track = *found->tracks[name.track];
+  for (timeline::Number number = track.next - 1; track.has(number) && track.next - number <= kLiveSegments;
+       --number) {
+    if (const timeline::Object& object = track.at(number).object; object.digest == digest())
+      return find(state, channel, event, timeline::ObjectName::of(name.track, number, object));
+  }
+  return std::nullopt;
+}
+
 bool ObjectRef::is_listed_in(const timeline::State& state) const {
   const timeline::Event* found = state.event(channel, event);
   return found != nullptr && (timeline::locate(*found, name) || timeline::may_be_archived(*found, name));
@@ -26,7 +38,8 @@ bool ObjectRef::is_listed_in(const timeline::State& state) const {
 
 std::string ShieldFill::target(const ObjectRef& ref, const FillOptions& options) {
   std::string target = fmt::format("{}{}/{}/{}?at={}", kShieldPrefix, ref.channel, ref.event, ref.name.text(),
-                                   ref.located.position);
+                                   ref.is_announced ? 0 : ref.located.position);
+  if (ref.is_announced) target += "&announced=1";
   if (options.range)
     target += fmt::format("&offset={}&length={}", options.range->offset, options.range->length);
   if (options.peek) target += "&peek=1";
@@ -51,7 +64,8 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
   const auto offset = parse_number<std::uint32_t>(request.query("offset").value_or(""));
   const auto length = parse_number<std::uint32_t>(request.query("length").value_or(""));
   if (offset && length) options.range = ByteRange{*offset, *length};
-  return ShieldFill{std::string(channel), *event, *name, *position, options};
+  return ShieldFill{
+      std::string(channel), *event, *name, *position, options, request.query("announced").has_value()};
 }
 
 std::string OriginFill::target(const ObjectRef& ref) {

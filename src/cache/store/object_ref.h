@@ -12,16 +12,19 @@
 
 namespace tidewave::cache {
 
-// An object that the timeline lists.
+// An object that the timeline lists, or that an origin has announced.
 struct ObjectRef {
   std::string channel;
   timeline::EventId event = 0;
   timeline::ObjectName name;
   timeline::Located located;
+  bool is_announced = false;  // And not yet listed. Its number is then a guess.
 
   // None if `state` does not list it, or has it only in a page.
   static std::optional<ObjectRef> find(const timeline::State& state, std::string_view channel,
                                        timeline::EventId event, const timeline::ObjectName& name);
+  // For one that is announced: the same bytes, if they are among its track's newest segments.
+  std::optional<ObjectRef> as_listed_in(const timeline::State& state) const;
   // False once `state` has forgotten it.
   bool is_listed_in(const timeline::State& state) const;
 
@@ -56,6 +59,7 @@ struct ShieldFill {
   timeline::ObjectName name;
   timeline::Position position = 0;  // A shield that has not reached this waits until it has.
   FillOptions options;
+  bool is_announced = false;  // A shield that has not heard so waits until it has, or until it is listed.
 
   static std::string target(const ObjectRef& ref, const FillOptions& options = {});
   static std::optional<ShieldFill> parse(const http::Request& request);

@@ -410,9 +410,12 @@ void Outbox::store(Id id, VerifiedBody body) {
                        queue_of(job.upload).window().note_timeout(*since, scheduler_.now());
                      if (!holders) return retry(id, holders.error().message);
                      std::get<Uploaded>(job.upload.fact.what).object.holders = *holders;
+                     // Otherwise each origin announces its own.
+                     if (!job.upload.hints.is_sent_to_all) publisher_.announce(job.upload.fact);
                      job.stored = called;
                      attempt(id);
                    });
+  publisher_.announce(jobs_.at(id).upload.fact);
 }
 
 void Outbox::conclude(Id id, const IngestResult& verdict) {

@@ -33,6 +33,8 @@ class Publisher {
                      std::function<void(Result<std::uint8_t>)> done) = 0;
   // A body has come, and may wait for its turn. While the handle lives, no other origin need send it here.
   [[nodiscard]] virtual Handle received(const VerifiedBody& /*body*/) { return nullptr; }
+  // Caches may now fetch the upload from its object's holders.
+  virtual void announce(const IngestRequest& /*upload*/) {}
   // Succeeds once the fact has been decided on, and the verdict holds.
   virtual void submit(IngestRequest fact, std::function<void(Result<IngestResult>)> done) = 0;
   // Succeeds once ledger() has all that was committed before the call.

@@ -302,7 +302,8 @@ void meet_deadline(Draft& draft, const std::string& name) {
 
 Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays,
-                const WantedWindows& wanted, const Uncommitted* uncommitted) {
+                const WantedWindows& wanted, const Uncommitted* uncommitted,
+                const ReleaseWith& release_with) {
   const timeline::State& before = uncommitted ? uncommitted->state : ledger.state();
   const timeline::State leveled = at_wanted_level(before, facts);
   Draft draft{ledger.notes(), clock, at_first_level(leveled), clocks, delays, wall_time};
@@ -340,6 +341,8 @@ Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, Stre
   };
   for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept, raised))
     draft.add(std::move(change));
+  if (auto release = release_with ? release_with(facts, leveled, draft.state) : std::nullopt)
+    draft.add({"", *std::move(release)});
 
   if (uncommitted) drop_repeats(draft.edits, uncommitted->edits);
   const auto deadline = ledger.next_deadline();

@@ -23,6 +23,10 @@ struct Decision {
   NoteEdits edits;                     // Those of the record, for Uncommitted.
 };
 
+// Gives the release with which an entry is to end, if any.
+using ReleaseWith = std::function<std::optional<timeline::Release>(
+    std::span<const IngestRequest> facts, const timeline::State& before, const timeline::State& draft)>;
+
 // What the records that are still under way will make of a ledger.
 struct Uncommitted {
   timeline::State state;
@@ -33,7 +37,8 @@ struct Uncommitted {
 // `uncommitted`, the record follows those records, and always exists.
 Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, timeline::StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays = {},
-                const WantedWindows& wanted = nullptr, const Uncommitted* uncommitted = nullptr);
+                const WantedWindows& wanted = nullptr, const Uncommitted* uncommitted = nullptr,
+                const ReleaseWith& release_with = nullptr);
 
 // A record that only moves the clock on.
 Record empty_record(const Ledger& ledger, timeline::StreamClock clock, WallTime wall_time);

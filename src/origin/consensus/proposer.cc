@@ -118,8 +118,8 @@ Bytes Proposer::decide(Agenda agenda, const ingest::Delays& delays, const ingest
   const ingest::ClockNote clocks = upload_clock_.note_after(
       uncommitted ? *made_.back().record.clocks : ledger_.clocks(), time, now, wall_time);
   wall_time = clocks.agreed_wall_time(time, wall_time);
-  ingest::Decision decision =
-      ingest::decide(ledger_, agenda.facts, time, wall_time, clocks, delays, wanted_windows_, uncommitted);
+  ingest::Decision decision = ingest::decide(ledger_, agenda.facts, time, wall_time, clocks, delays,
+                                             wanted_windows_, uncommitted, release_with_);
   LogEntry& entry = agenda.entry;
   for (std::size_t fact = 0; fact < agenda.facts.size(); ++fact) {
     entry.receipts[agenda.receipt_of_fact[fact]].verdict = std::move(decision.verdicts[fact]);

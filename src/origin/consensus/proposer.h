@@ -31,14 +31,16 @@ class Proposer {
 
   // `ledger` and `upload_clock` must outlive this.
   Proposer(const ingest::Ledger& ledger, const UploadClock& upload_clock, Incarnation self, Instant now,
-           ingest::WantedWindows wanted_windows, HasRetiredKey has_retired_key)
+           ingest::WantedWindows wanted_windows, HasRetiredKey has_retired_key,
+           ingest::ReleaseWith release_with)
       : ledger_(ledger),
         upload_clock_(upload_clock),
         self_(self),
         clock_set_at_(now),
         in_touch_at_(now),
         wanted_windows_(std::move(wanted_windows)),
-        has_retired_key_(std::move(has_retired_key)) {}
+        has_retired_key_(std::move(has_retired_key)),
+        release_with_(std::move(release_with)) {}
 
   // How long it is until the ledger needs an entry though nothing is submitted.
   std::optional<Duration> until_deadline(Instant now) const;
@@ -129,6 +131,7 @@ class Proposer {
   Instant in_touch_at_;
   ingest::WantedWindows wanted_windows_;
   HasRetiredKey has_retired_key_;
+  ingest::ReleaseWith release_with_;
   Position receipts_after_ = ledger_.state().position();
   std::deque<Made> made_;  // In the order of the log.
   DecidedByOrigin decided_;

@@ -38,6 +38,10 @@ class Replica : private Peers::Listener {
     virtual bool has_backlog() const = 0;
     virtual ingest::Windows wanted_windows(std::string_view channel) const = 0;
     virtual bool has_retired_key(const ingest::IngestRequest& fact) const = 0;
+    // As ingest::ReleaseWith.
+    virtual std::optional<timeline::Release> release_with(std::span<const ingest::IngestRequest> facts,
+                                                          const timeline::State& before,
+                                                          const timeline::State& draft) = 0;
     // As in Peers::Listener.
     virtual void reconnected(std::size_t peer) = 0;
     // As in Replicator.
