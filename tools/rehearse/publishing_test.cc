@@ -107,7 +107,7 @@ TEST_P(FarOrigins, APackagerThatSendsToAllThreeLosesNothingAndWaitsUnderASecond)
 // It gives each origin 0.6 s, which is less than a change of leader and a publish take at this distance.
 TEST_P(FarOrigins, OneThatSendsToOneLosesNothing) {
   const auto wait = longest_wait(/*send_to_all=*/false) / 1ms;
-  if (GetParam() == Fault::kNone) {
+  if (GetParam() != Fault::kLeaderKilled) {
     EXPECT_LT(wait, 1000);
   } else {
     EXPECT_KNOWN_ISSUE("packager-moves-late", wait, testing::Lt(1000), testing::Lt(1500));

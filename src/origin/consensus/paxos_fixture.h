@@ -247,8 +247,9 @@ class PaxosModel {
     if (const auto entry = paxos.chosen()) {
       if (member.log.size() == chosen_.size()) chosen_.emplace_back(entry->view());
       ASSERT_EQ(chosen_.at(member.log.size()), entry->view()) << "the log has forked";
-      if (const auto base = follows_.find(std::string(entry->view())); base != follows_.end())
+      if (const auto base = follows_.find(std::string(entry->view())); base != follows_.end()) {
         ASSERT_EQ(base->second, member.log.back()) << "a void entry is chosen";
+      }
       member.log.emplace_back(entry->view());
       learn(member);
     }
