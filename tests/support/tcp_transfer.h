@@ -86,13 +86,14 @@ class Transfer : Owner {
 
   PathModel path;
   bool batches_acks = true;  // As the edge's loop does.
+  bool thins_acks = true;  // As its XDP program does.
   Instant now{100s};
   std::int64_t runs = 0;
   std::int64_t received = 0;
   bool has_received_fin = false;
   std::int64_t sends = 0;
   std::int64_t dropped = 0;  // Bytes.
-  std::int64_t acknowledgements = 0;
+  std::int64_t acknowledgements = 0;  // Those that were not thinned out.
 
  private:
   bool chance(double share) { return share > 0 && random_() < share * std::mt19937::max(); }
@@ -196,6 +197,12 @@ class Transfer : Owner {
     });
   }
 
+  bool is_redundant(const Segment& ack) const {
+    const AckRange range = batch_.redundant();
+    const std::int64_t advance = distance(range.from, ack.acknowledgement);
+    return thins_acks && ack.sack_count == 0 && advance > 0 && advance < range.span;
+  }
+
   void acknowledge() {
     if (is_reading_) read_ = received;
     reported_ = received;
@@ -213,6 +220,7 @@ class Transfer : Owner {
     }
     if (chance(path.ack_loss)) return;
     propagate(0us, [this, ack] {
+      if (is_redundant(ack)) return;
       ++acknowledgements;
       if (batch_.add(ack, now)) {
         if (batch_.is_due()) wake_ = now;

@@ -106,10 +106,10 @@ Result<Broker::ForLoop> Broker::open_loop(std::uint32_t loop) const {
   if (answer.bytes.empty()) return fail("{}", kBrokerIsSilent);
   if (answer.bytes != kChannelOpened) return fail("{}", answer.bytes);
   if (answer.descriptors.empty()) return fail("it has run out of descriptors");
-  answer.descriptors.resize(2);
+  answer.descriptors.resize(3);
   wait_at_most(ours, kBrokerAnswersIn);
   return ForLoop{BrokerChannel(std::move(ours)), Egress(std::move(answer.descriptors[0])),
-                 std::move(answer.descriptors[1])};
+                 std::move(answer.descriptors[1]), std::move(answer.descriptors[2])};
 }
 
 Result<Egress> Broker::open_egress() const {

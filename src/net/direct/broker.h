@@ -52,6 +52,7 @@ class Broker {
     BrokerChannel channel;
     Egress egress;
     Socket ring;  // For Ingress.
+    Socket redundant_acks;
   };
   // Loops are numbered from 0. It replaces the ring of an earlier loop with that number.
   Result<ForLoop> open_loop(std::uint32_t loop) const;

@@ -9,7 +9,7 @@
 namespace tidewave::net::direct {
 namespace {
 
-constexpr std::size_t kMostPassed = 2;
+constexpr std::size_t kMostPassed = 3;
 
 struct alignas(cmsghdr) PassedRights {
   std::array<char, CMSG_SPACE(kMostPassed * sizeof(int))> bytes{};

@@ -14,7 +14,7 @@
 namespace tidewave::net::direct {
 
 // A broker and its XDP program outlive `tidewave restart`, so they may be an earlier release's. Raise this
-// with any change to this file, arrival.h or tcp/handover.h.
+// with any change to this file, arrival.h, redundant_acks.bpf.h or tcp/handover.h that the other side would misread.
 constexpr std::uint32_t kBrokerVersion = 1;
 
 // The first message, which comes with the broker's end of a new channel.
@@ -24,7 +24,7 @@ struct ChannelRequest {
   std::uint32_t version = kBrokerVersion;
   std::uint32_t loop = kNoLoop;
 };
-// Its answer is text, and comes on the channel: this, with a packet socket and the loop's ring, or why not.
+// Its answer is text, and comes on the channel: this or why not. With this come a packet socket, the loop's ring and the table of redundant acknowledgements, which 0.5.0 neither sends nor takes.
 constexpr std::string_view kChannelOpened = "+";
 
 struct BrokerRequest {

@@ -24,7 +24,7 @@ namespace {
 class BrokerThread {
  public:
   BrokerThread(const BpfObject& program, std::uint32_t loop)
-      : claims_(program, loop), divert_(program.program("direct_divert")), loop_(loop) {}
+      : claims_(program, loop), divert_(program.program("direct_divert")), redundant_acks_(program.map("direct_redundant")), loop_(loop) {}
 
   void serve(const Socket& channel) {
     if (const Result<> opened = open(channel); !opened) {
@@ -55,8 +55,8 @@ class BrokerThread {
     if (!egress) return fail(egress.error());
     const Result<Socket> ring = loop_ == ChannelRequest::kNoLoop ? Socket() : claims_.make_ring();
     if (!ring) return fail(ring.error());
-    const std::array both{egress->descriptor(), ring->descriptor()};
-    send_with_descriptors(channel, kChannelOpened, std::span(both).first(ring->is_open() ? 2 : 1));
+    const std::array all{egress->descriptor(), ring->descriptor(), redundant_acks_};
+    send_with_descriptors(channel, kChannelOpened, std::span(all).first(ring->is_open() ? all.size() : 1));
     return {};
   }
 
@@ -78,6 +78,7 @@ class BrokerThread {
   Claims claims_;
   Conntrack conntrack_;
   int divert_;
+  int redundant_acks_;
   std::uint32_t loop_;
 };
 
@@ -85,7 +86,7 @@ class BrokerThread {
 
 void serve_as_broker(const Socket& control, const BpfObject& program) {
   become_helper_process("tidewave-broker", {control.descriptor(), program.map("direct_flows"),
-                                            program.map("direct_rings"), program.program("direct_divert")});
+                                            program.map("direct_rings"), program.map("direct_redundant"), program.program("direct_divert")});
   while (true) {
     PassedMessage message = receive_with_descriptors(control);
     if (message.bytes.empty()) _exit(0);

@@ -6,13 +6,13 @@
 #include <cerrno>
 #include <cstring>
 
-#include "net/direct/arrival.h"
-
 namespace tidewave::net::direct {
 namespace {
 
 // 32,768 acknowledgements, which a full core gets in a tenth of a second.
 constexpr std::uint32_t kRingBytes = 4 << 20;
+
+}  // namespace
 
 DirectKey key_of(const tcp::Flow& flow) {
   DirectKey key{.remote_port = htons(flow.remote_port), .local_port = htons(flow.local_port)};
@@ -20,8 +20,6 @@ DirectKey key_of(const tcp::Flow& flow) {
   std::memcpy(key.local, flow.local.bytes.data(), sizeof key.local);
   return key;
 }
-
-}  // namespace
 
 Claims::Claims(const BpfObject& program, std::uint32_t loop)
     : flows_(program.map("direct_flows")), rings_(program.map("direct_rings")), loop_(loop) {}

@@ -5,11 +5,14 @@
 #include <cstdint>
 #include <map>
 
+#include "net/direct/arrival.h"
 #include "net/direct/tcp/packet.h"
 #include "net/io/bpf.h"
 #include "net/io/socket.h"
 
 namespace tidewave::net::direct {
+
+DirectKey key_of(const tcp::Flow& flow);
 
 class Claims {
  public:

@@ -1,5 +1,5 @@
 // The direct transport's part of the edge's XDP program. It copies each packet of a connection that a loop
-// has taken over into that loop's ring.
+// has taken over into that loop's ring, unless the loop has called it redundant.
 #pragma once
 
 #include <linux/bpf.h>
@@ -12,6 +12,8 @@
 #include <bpf/bpf_helpers.h>
 
 #include "net/direct/arrival.h"
+#include "net/direct/redundant_acks.bpf.h"
+#include "net/io/ack_rule.bpf.h"
 
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
@@ -32,6 +34,14 @@ struct {
   __type(key, __u32);
   __array(values, struct DirectRing);
 } direct_rings SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, 1 << kRedundantAcksBits);
+  __type(key, __u32);
+  __type(value, struct DirectAckRange);
+} direct_redundant SEC(".maps");
 
 struct DirectScratch {
   struct DirectArrival arrival;
@@ -67,6 +77,23 @@ static __always_inline __u8* direct_read_key(void* ip, void* end, int is_v6, str
   key->remote_port = next[0];
   key->local_port = next[1];
   return (__u8*)next;
+}
+
+// `size` is that of the whole IP packet.
+static __always_inline bool direct_is_redundant(void* ip, void* end, int is_v6, __u32 size) {
+  struct DirectKey key = {};
+  __u8 protocol = 0;
+  const struct tcphdr* tcp = (void*)direct_read_key(ip, end, is_v6, &key, &protocol);
+  if (!tcp || protocol != IPPROTO_TCP || (void*)(tcp + 1) > end ||
+      !is_bare_ack(tcp, size - (is_v6 ? sizeof(struct ipv6hdr) : sizeof(struct iphdr)), end))
+    return false;
+  const __u64 hash = direct_hash(&key);
+  const __u32 place = direct_place(hash);
+  const volatile struct DirectAckRange* range = bpf_map_lookup_elem(&direct_redundant, &place);
+  if (!range) return false;
+  const __u64 from_and_span = range->from_and_span;
+  return range->check == direct_check(hash, bpf_ntohl(tcp->seq), from_and_span) &&
+         is_within(bpf_ntohl(tcp->ack_seq), from_and_span >> 32, from_and_span);
 }
 
 // Of a segment, or of an ICMP message which says that one of ours was too big.
@@ -112,9 +139,11 @@ static __always_inline int take_direct(struct xdp_md* frame) {
   __u64 size = 0;
   if (ethernet->h_proto == bpf_htons(ETH_P_IP)) {
     size = bpf_ntohs(((struct iphdr*)ip)->tot_len);
+    if (direct_is_redundant(ip, end, 0, size)) return 1;
     owner = direct_owner_of(ip, end, 0);
   } else if (ethernet->h_proto == bpf_htons(ETH_P_IPV6)) {
     size = sizeof(struct ipv6hdr) + bpf_ntohs(((struct ipv6hdr*)ip)->payload_len);
+    if (direct_is_redundant(ip, end, 1, size)) return 1;
     owner = direct_owner_of(ip, end, 1);
   }
   if (!owner) return 0;

@@ -27,6 +27,9 @@ Result<std::shared_ptr<Transport>> Transport::open(Loop& loop, std::uint32_t num
       Ingress::open(std::move(opened->ring), std::bind_front(&Transport::on_packet, transport.get()));
   if (!ingress) return fail(ingress.error());
   transport->ingress_ = *std::move(ingress);
+  Result<RedundantAcks> redundant_acks = RedundantAcks::open(opened->redundant_acks);
+  if (!redundant_acks) return fail(redundant_acks.error());
+  transport->redundant_acks_ = *std::move(redundant_acks);
   return transport;
 }
 
@@ -68,6 +71,7 @@ Transport::Outcome Transport::take_over(const Socket& socket, std::unique_ptr<St
   free_.pop_back();
   Slot& slot = slots_[index];
   *slot.entry = {.flow = candidate->flow, .route = *route};
+  slot.hash = RedundantAcks::hash_of(candidate->flow);
   slot.endpoint = std::make_unique<Endpoint>(wire_, *slot.entry, handover, *tls, std::move(on_events), now);
   stream = make_direct_stream(*this, index, std::move(stream), socket.counters(), begin_trial(index, socket));
   if (!ticker_) ticker_ = loop_.after(kTick, [this] { tick(); });
@@ -116,6 +120,7 @@ void Transport::run(std::uint32_t slot) {
   own.acks.give_to(own.endpoint->tcp());
   own.due = own.endpoint->run(loop_.now()).value_or(Instant::max());
   own.acks.begin(own.endpoint->tcp());
+  redundant_acks_.set(own.hash, own.acks.redundant());
   if (!own.endpoint->can_be_removed()) return set_alarm(slot);
   broker_.release(slot);
   own = {.entry = own.entry};
@@ -139,6 +144,7 @@ void Transport::on_packet(std::uint32_t slot, std::string_view packet, Instant a
     if (!segment || !tcp::has_valid_checksum(*incoming)) return;
     // Both of its sequence numbers must fit, which rules out the slot's former connection.
     if (own.acks.add(*segment, arrived)) {
+      redundant_acks_.set(own.hash, own.acks.redundant());
       if (own.acks.is_due()) make_ready(slot);
       return;
     }

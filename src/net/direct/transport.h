@@ -11,6 +11,7 @@
 #include "net/direct/broker.h"
 #include "net/direct/endpoint.h"
 #include "net/direct/ingress.h"
+#include "net/direct/redundant_acks.h"
 #include "net/direct/tcp/ack_batch.h"
 #include "net/io/card.h"
 #include "net/io/stream.h"
@@ -40,12 +41,12 @@ class Transport {
   void run(std::uint32_t slot);
 
  private:
-  // An acknowledgement that can wait reads only the first cache line.
   struct alignas(64) Slot {
     std::unique_ptr<Endpoint> endpoint;
     ResetGuard::Entry* entry = nullptr;
     Instant due = Instant::max();
     Instant alarm = Instant::max();  // Its earliest place in `alarms_`, which is never after `due`.
+    std::uint64_t hash = 0;  // For RedundantAcks.
     bool is_ready = false;
     tcp::AckBatch acks;
   };
@@ -69,6 +70,7 @@ class Transport {
   std::shared_ptr<ResetGuard> guard_;
   Wire wire_;
   std::unique_ptr<Ingress> ingress_;
+  RedundantAcks redundant_acks_;
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_;
   std::vector<std::uint32_t> ready_;

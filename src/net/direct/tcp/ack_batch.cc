@@ -21,6 +21,11 @@ bool AckBatch::add(const Segment& segment, Instant arrived) {
   return true;
 }
 
+AckRange AckBatch::redundant() const {
+  const auto span = std::clamp<std::int64_t>(distance(wanted_.after, wanted_.tail), 0, wanted_.stride);
+  return {wanted_.sequence, wanted_.after, static_cast<std::uint32_t>(span)};
+}
+
 void AckBatch::give_to(Connection& connection) {
   Segment segment{.sequence = std::exchange(wanted_, {}).sequence, .flags = kAck};
   for (const Ack& ack : std::span(acks_).first(std::exchange(count_, 0))) {

@@ -7,6 +7,13 @@
 
 namespace tidewave::net::tcp {
 
+// The bare acknowledgements with the peer's own `sequence` that lie after `from`, by less than `span`.
+struct AckRange {
+  std::uint32_t sequence = 0;
+  std::uint32_t from = 0;
+  std::uint32_t span = 0;
+};
+
 class AckBatch {
  public:
   // After each Connection::run().
@@ -17,6 +24,8 @@ class AckBatch {
   bool is_due() const {
     return count_ == kCapacity || (count_ > 0 && distance(wanted_.enough, wanted_.after) >= 0);
   }
+  // Those that may be dropped unread, as a later one must follow. It changes with each of the other calls.
+  AckRange redundant() const;
   // Before each Connection::run(). Nothing is added from now until the next begin().
   void give_to(Connection& connection);
 

@@ -15,6 +15,7 @@ class Bbr {
   Bbr(std::int64_t mss, Duration min_rtt, std::uint32_t seed, Instant now);
 
   std::int64_t window() const { return window_; }
+  double bandwidth() const { return policer_.rate() > 0 ? policer_.rate() : max_rate_; }
   double pacing_rate() const { return pacing_rate_; }
   Duration min_rtt() const { return min_rtt_; }
   // Whether the window has yet to reach its goal.
@@ -35,7 +36,6 @@ class Bbr {
   // For its first round trip, fast recovery sends only as much as is delivered.
   enum class Recovery : std::uint8_t { kNone, kEntering, kConserving, kGrowing };
 
-  double bandwidth() const { return policer_.rate() > 0 ? policer_.rate() : max_rate_; }
   double pacing_gain() const;
   std::int64_t target(double gain) const;
   void save_window();

@@ -54,6 +54,8 @@ struct AwaitedAcks {
   std::uint32_t after = 0;
   std::uint32_t last = 0;
   std::uint32_t enough = 0;  // Until this is acknowledged, there is nothing to do before the time from run().
+  std::uint32_t stride = 0;  // It needs only about one of them for so many bytes,
+  std::uint32_t tail = 0;  // but all from here on.
 };
 
 struct Settings {
@@ -149,7 +151,9 @@ class Connection {
   Extent next_extent(Instant now);
   double pacing_rate() const;
   std::int64_t burst_size() const;
+  bool is_congested() const;
   std::int64_t least_worth_sending() const;
+  std::int64_t ack_stride() const;
   void transmit(Extent extent, Instant now);
 
   Owner& owner_;

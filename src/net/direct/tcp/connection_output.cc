@@ -17,6 +17,9 @@ constexpr std::int64_t kLossMemory = 4 << 20;
 // So much loss, over at least so many bytes, means that our bursts overflow the link's queue.
 constexpr std::int64_t kOverflowLoss = 8;
 constexpr std::int64_t kOverflowEvidence = 512 << 10;
+// Until so much is sent, each acknowledgement widens the window, and so shortens the first download.
+constexpr std::int64_t kSlowStartBytes = 1 << 20;
+constexpr std::int64_t kLongestStride = 128 << 10;
 
 }  // namespace
 
@@ -59,10 +62,14 @@ std::int64_t Connection::burst_size() const {
   return std::min<std::int64_t>(std::max(size, 2 * mss_), kMaxBurst) / mss_ * mss_;
 }
 
+bool Connection::is_congested() const {
+  return lately_retransmitted_ * kCongestedLoss > lately_sent_;
+}
+
 // With less room than this in the windows, we wait for acknowledgements to make more.
 std::int64_t Connection::least_worth_sending() const {
   // On a congested link, a connection's share is what it keeps in flight.
-  if (board_.in_flight() == 0 || lately_retransmitted_ * kCongestedLoss > lately_sent_) return 1;
+  if (board_.in_flight() == 0 || is_congested()) return 1;
   const std::int64_t part = std::min(bbr_.window() / (recovery_ == Recovery::kNone ? 3 : 6),
                                      (window_end_ - board_.acknowledged()) / 3);
   return std::max(part, mss_);
@@ -120,6 +127,13 @@ Connection::Limit Connection::send_due(Instant now) {
   }
 }
 
+// Several must come in a window, and one well before a tail probe would be due.
+std::int64_t Connection::ack_stride() const {
+  if (board_.sent() < kSlowStartBytes || is_congested()) return 0;
+  const auto in_round_trip = static_cast<std::int64_t>(bbr_.bandwidth() * bbr_.min_rtt().count());
+  return std::min({bbr_.window() / 4, (window_end_ - board_.acknowledged()) / 4, in_round_trip, kLongestStride});
+}
+
 AwaitedAcks Connection::awaited_acks() const {
   const bool is_calm = state_ == State::kOpen && recovery_ == Recovery::kNone &&
                        board_.in_flight() == board_.sent() - board_.acknowledged() && !has_probed_ &&
@@ -136,7 +150,10 @@ AwaitedAcks Connection::awaited_acks() const {
   return {.sequence = receiver_.next(),
           .after = number(board_.acknowledged()),
           .last = number(board_.sent()),
-          .enough = number(enough)};
+          .enough = number(enough),
+          .stride = static_cast<std::uint32_t>(std::max<std::int64_t>(ack_stride(), 0)),
+          // The acknowledgement of the last segment may be delayed.
+          .tail = number(std::min(enough, board_.sent() - mss_))};
 }
 
 void Connection::transmit(Extent extent, Instant now) {
