@@ -208,8 +208,9 @@ void Bbr::update_window(const Delivery& delivery) {
           std::min(std::max(excess_[0], excess_[1]), bytes_in(kMaxExcess, bandwidth()));
       window_ = std::min(window_ + delivery.delivered, goal + excess);
       is_growing_ = window_ < goal + excess;
-    } else if (window_ < goal || delivery.total < kInitialSegments * mss_) {
-      window_ += delivery.delivered;
+    } else {
+      is_growing_ = window_ < goal || delivery.total < kInitialSegments * mss_;
+      if (is_growing_) window_ += delivery.delivered;
     }
     window_ = std::max(window_, kMinSegments * mss_);
   }

@@ -19,7 +19,7 @@ constexpr std::int64_t kOverflowLoss = 8;
 constexpr std::int64_t kOverflowEvidence = 512 << 10;
 // Until so much is sent, each acknowledgement widens the window, and so shortens the first download.
 constexpr std::int64_t kSlowStartBytes = 1 << 20;
-constexpr std::int64_t kLongestStride = 128 << 10;
+constexpr std::int64_t kLongestStride = 48 << 10;
 
 }  // namespace
 
@@ -129,9 +129,9 @@ Connection::Limit Connection::send_due(Instant now) {
 
 // Several must come in a window, and one well before a tail probe would be due.
 std::int64_t Connection::ack_stride() const {
-  if (board_.sent() < kSlowStartBytes || is_congested()) return 0;
+  if (board_.sent() < kSlowStartBytes || bbr_.is_growing() || is_congested()) return 0;
   const auto in_round_trip = static_cast<std::int64_t>(bbr_.bandwidth() * bbr_.min_rtt().count());
-  return std::min({bbr_.window() / 4, (window_end_ - board_.acknowledged()) / 4, in_round_trip, kLongestStride});
+  return std::min({bbr_.window() / 4, (window_end_ - board_.acknowledged()) / 4, in_round_trip / 2, kLongestStride});
 }
 
 AwaitedAcks Connection::awaited_acks() const {
