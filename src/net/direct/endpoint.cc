@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include "net/io/prefetch.h"
+
 namespace tidewave::net::direct {
 namespace {
 
@@ -32,6 +34,12 @@ void Endpoint::receive(const tcp::Flow& flow, const tcp::Segment& segment, Insta
 
 void Endpoint::receive(const tcp::TooBig& too_big) {
   if (too_big.flow == entry_.flow) tcp_.packet_too_big(too_big.sequence, too_big.tcp_size);
+}
+
+void Endpoint::prefetch() const {
+  net::prefetch(&entry_, sizeof entry_ + kCacheLine);
+  tcp_.prefetch();
+  output_.prefetch();
 }
 
 std::optional<Instant> Endpoint::run(Instant now) {

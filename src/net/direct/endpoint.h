@@ -35,6 +35,8 @@ class Endpoint final : private tcp::Owner {
   // These ignore what is another connection's.
   void receive(const tcp::Flow& flow, const tcp::Segment& segment, Instant arrived);
   void receive(const tcp::TooBig& too_big);
+  // What run() will need from outside this object.
+  void prefetch() const;
   // Sends what is due, reports events, and gives the time to run again.
   std::optional<Instant> run(Instant now);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "net/io/prefetch.h"
+
 namespace tidewave::net::direct {
 namespace {
 
@@ -154,6 +156,16 @@ void PinnedStream::forget(std::uint64_t offset) {
     plain_offset = records_.empty() ? plain_read_ : records_.front().plain_start;
   }
   while (!pieces_.empty() && std::min(pieces_.front().end, pushed_) <= plain_offset) pieces_.pop_front();
+}
+
+void PinnedStream::prefetch() const {
+  constexpr std::size_t kRecordsInBurst = 4;
+  if (!pieces_.empty()) net::prefetch(&pieces_.front(), 2 * sizeof(Piece));
+  if (!records_.empty()) {
+    net::prefetch(&records_.front(), (kRecordsInBurst + 1) * sizeof(Record));
+    net::prefetch(&records_.back(), (kRecordsInBurst + 1) * sizeof(Record));
+  }
+  net::prefetch(tls_, 4 * kCacheLine);
 }
 
 std::size_t PinnedStream::memory() const {

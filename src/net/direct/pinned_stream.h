@@ -33,6 +33,8 @@ class PinnedStream {
   std::optional<std::size_t> read(std::uint64_t offset, std::span<char> out);
   // Nothing before `offset` will be read again.
   void forget(std::uint64_t offset);
+  // What the next read() and forget() will touch.
+  void prefetch() const;
 
   // Plaintext that has never been read.
   std::size_t waiting() const { return pushed_ - plain_read_; }

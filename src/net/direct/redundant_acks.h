@@ -22,6 +22,7 @@ class RedundantAcks {
 
   // Replaces what was said of that connection before.
   void set(std::uint64_t hash, const tcp::AckRange& range) const;
+  void prefetch(std::uint64_t hash) const;
 
  private:
   std::shared_ptr<DirectAckRange> table_;

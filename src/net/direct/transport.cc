@@ -6,6 +6,8 @@
 
 #include "net/direct/direct_stream.h"
 #include "net/direct/kernel_socket.h"
+#include "net/io/prefetch.h"
+#include "net/xv.h"
 
 namespace tidewave::net::direct {
 namespace {
@@ -161,6 +163,25 @@ void Transport::make_ready(std::uint32_t slot) {
   if (!std::exchange(slots_[slot].is_ready, true)) ready_.push_back(slot);
 }
 
+// A connection's state has left the cache since it last ran. It is fetched while those before it run: first
+// the endpoint, and then what that points to.
+void Transport::run_ready() {
+  const auto ready = [this](std::size_t place) { return place < ready_.size() ? &slots_[ready_[place]] : nullptr; };
+  const bool on = xv() & 16;
+  for (std::size_t place = 0; place < ready_.size() + 2; ++place) {
+    if (const Slot* later = ready(place); on && later) {
+      prefetch(later, sizeof *later);
+      prefetch(later->endpoint.get(), sizeof(Endpoint));
+    }
+    if (const Slot* next = ready(place - 1); on && next) { next->endpoint->prefetch(); redundant_acks_.prefetch(next->hash); }
+    if (Slot* own = ready(place - 2)) {
+      own->is_ready = false;
+      run(ready_[place - 2]);
+    }
+  }
+  ready_.clear();
+}
+
 void Transport::tick() {
   const Instant began = loop_.now();
   ingress_->poll();
@@ -171,11 +192,7 @@ void Transport::tick() {
     slots_[slot].alarm = Instant::max();
     slots_[slot].due <= began ? make_ready(slot) : set_alarm(slot);
   }
-  for (const std::uint32_t slot : ready_) {
-    slots_[slot].is_ready = false;
-    run(slot);
-  }
-  ready_.clear();
+  run_ready();
   const bool is_idle = broker_.flush() && free_.size() == slots_.size();
   ticker_ = is_idle ? nullptr : loop_.after(began + kTick - loop_.now(), [this] { tick(); });
 }

@@ -57,6 +57,7 @@ class Transport {
   void on_packet(std::uint32_t slot, std::string_view packet, Instant arrived);
   void make_ready(std::uint32_t slot);
   void set_alarm(std::uint32_t slot);
+  void run_ready();
   void tick();
 
   Loop& loop_;

@@ -10,6 +10,8 @@
 #endif
 
 #include "net/tls/openssl.h"
+#include "net/xv.h"
+#include "net/io/prefetch.h"
 
 namespace tidewave::net {
 namespace {
@@ -96,6 +98,7 @@ class Avx512Gcm final : public Aead {
 
   void seal(const Nonce& nonce, std::string_view header, std::span<const std::string_view> pieces,
             char* out) override {
+    if (xv() & 32) { prefetch(&key_, sizeof key_); }
     gcm_context_data state;
     routines_.begin(&key_, &state, as_octets(nonce.data()), as_octets(header.data()), header.size());
     for (const std::string_view piece : pieces) {
@@ -123,6 +126,20 @@ class Avx512Gcm final : public Aead {
     constexpr std::size_t kStride = 3072;  // Four turns of the library's widest loop.
     constexpr std::size_t kAhead = 2 * kStride;
     constexpr std::size_t kCacheLine = 64;
+    if (const int x = piece.size() > kStride ? xv() & 7 : 0) {
+      const bool pw = xv() & 512;
+      const std::size_t stride = x == 1 || x == 5 ? 3072 : x == 6 ? 768 : 1536, ahead = x == 3 || x == 6 ? 3072 : x == 5 ? 12288 : 6144;
+      for (std::size_t at = 0; at < piece.size(); at += stride) {
+        const std::string_view part = piece.substr(at, stride);
+        if (x == 3 || x == 6) for (std::size_t line = 0; line < part.size(); line += 64) __builtin_prefetch(part.data() + ahead + line);
+        else if (x == 4) for (std::size_t line = 0; line < part.size(); line += 64) __builtin_prefetch(part.data() + ahead + line, 0, 2), __builtin_prefetch(part.data() + stride + line);
+        else if (x == 7) for (std::size_t line = 0; line < part.size(); line += 64) __builtin_prefetch(part.data() + ahead + line, 0, 2), __builtin_prefetch(part.data() + 2 * stride + line);
+        else for (std::size_t line = 0; line < part.size(); line += 64) __builtin_prefetch(part.data() + ahead + line, 0, 2);
+        if (pw) for (std::size_t line = 0; line < part.size(); line += 64) __builtin_prefetch(out + at + ahead + line, 0, 2);
+        routines_.encrypt(&key_, &state, as_octets(out + at), as_octets(part.data()), part.size());
+      }
+      return;
+    }
     for (std::size_t at = 0; at < piece.size(); at += kStride) {
       const std::string_view part = piece.substr(at, kStride);
       for (std::size_t line = 0; piece.size() > kStride && line < part.size(); line += kCacheLine)

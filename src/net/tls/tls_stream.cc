@@ -5,6 +5,11 @@
 
 #include "net/io/stream.h"
 #include "net/tls/record_layer.h"
+#include "net/xv.h"
+#include <fcntl.h>
+#include <unistd.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
 
 namespace tidewave::net {
 namespace {
@@ -129,7 +134,31 @@ class TlsStream final : public Stream {
                                   ? kLargestBatch
                                   : std::clamp<std::size_t>(socket.room(), 1, kLargestBatch);
     Buffer& wire = wire_buffer();
-    while (!queue.empty() && wire.size() < limit) {
+    // A trial, and unsafe: nothing checks that the kernel is done with the ring's pages.
+    if (auto* records = dynamic_cast<RecordLayer*>(engine_.get()); records && xv() & 256 && queue.size() > 2 * kRecordContentSize && limit == kLargestBatch && socket.room() > 2 * limit) {
+      constexpr std::size_t kRing = 512 << 20;
+      static char* const ring = [] { char* r = static_cast<char*>(aligned_alloc(2 << 20, kRing)); madvise(r, kRing, MADV_HUGEPAGE); return r; }();
+      static std::size_t next = 0;
+      static std::array<int, 2> ends = [] { std::array<int, 2> e; pipe2(e.data(), O_NONBLOCK); fcntl(e[1], F_SETPIPE_SZ, 1 << 20); return e; }();
+      if (next + 2 * limit > kRing) next = 0;
+      char* const out = ring + next;
+      std::size_t size = 0;
+      while (!queue.empty() && size < limit) {
+        const auto keys = records->reserve(wire);
+        std::array<std::string_view, RecordLayer::kMostPieces> places;
+        const auto pieces = queue.peek(places, kRecordContentSize);
+        keys->sealer->seal(keys->sequence, RecordType::kData, pieces, out + size);
+        size += size_of(pieces) + records->overhead();
+        queue.consume(size_of(pieces));
+      }
+      next += size;
+      const iovec vector{out, size};
+      vmsplice(ends[1], &vector, 1, SPLICE_F_NONBLOCK);
+      const Transfer sent = Transfer::from_return_value(splice(ends[0], nullptr, socket.descriptor(), nullptr, size, SPLICE_F_NONBLOCK));
+      if (sent.bytes < size) { remainder_.append({out + sent.bytes, size - sent.bytes}); read(ends[0], wire.prepare(size), size); }
+      return outcome(sent, size);
+    }
+    while (!queue.empty() && wire.size() < (xv() & 1024 ? std::min<std::size_t>(limit, 64 << 10) : limit)) {
       if (state_ == TlsEngine::State::kFailed) return Sent::kBroken;
       if (!engine_->seal(queue, wire)) return give_up(socket, wire);
     }

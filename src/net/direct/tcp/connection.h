@@ -88,6 +88,8 @@ class Connection {
   // read.
   void abandon(Instant now);
 
+  void prefetch() const { board_.prefetch(); }
+
   // As of the last run().
   AwaitedAcks awaited_acks() const;
 

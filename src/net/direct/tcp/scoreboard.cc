@@ -3,12 +3,19 @@
 #include <algorithm>
 #include <span>
 
+#include "net/io/prefetch.h"
+
 namespace tidewave::net::tcp {
 namespace {
 
 constexpr Delivery kNothingDelivered;
 
 }  // namespace
+
+void Scoreboard::prefetch() const {
+  net::prefetch(entries_.data() + first_, 3 * sizeof(Entry));
+  net::prefetch(entries_.data() + entries_.size(), 2 * sizeof(Entry));
+}
 
 std::size_t Scoreboard::index_of(std::int64_t offset) const {
   const auto ends_before = [offset](const Entry& entry) { return entry.to <= offset; };

@@ -32,6 +32,8 @@ class Scoreboard {
   bool empty() const { return acknowledged_ == sent_; }
   std::size_t entries() const { return entries_.size() - first_; }
   bool is_full() const { return entries() >= kMaxEntries; }
+  // The entries that the next acknowledgement and the next send will touch.
+  void prefetch() const;
 
   // Either new bytes, or the beginning of next_lost().
   void record_send(Extent extent, Instant now);
