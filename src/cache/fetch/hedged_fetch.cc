@@ -67,6 +67,8 @@ void HedgedFetch::on_listed() {
     attempt.progress.began = attempt.progress.last_heard = now;
     if (attempt.request) attempt.request->progress.began = attempt.request->progress.last_heard = now;
   }
+  // While it was only announced, it may have been allowed no source.
+  if (attempts_.empty() && may_ask_another()) ask_next_source(now);
   set_timer(now);
 }
 
