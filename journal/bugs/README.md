@@ -66,6 +66,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A misspelt table left a paid channel free, and tokens travelled in the clear](paid-channels-were-open.md)
 - [One joined edge without HTTPS blocked every change of a paid channel](joined-edge-blocked-the-api.md)
 - [A slow machine shed no viewers](slow-machine-sheds-nobody.md)
+- [Playing viewers were moved to a dead name, and other faults of moves between sites (partly open)](moved-to-a-dead-name.md)
 - [A stale folder has two ways past the origins' memory of withdrawn keys](two-ways-past-the-origins.md)
 - [Parts were not counted towards `max_buffered`](parts-outgrow-the-buffer.md)
 - [Counted parts kept out the segments that they waited for](parts-keep-segments-out.md)

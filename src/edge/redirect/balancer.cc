@@ -15,6 +15,7 @@ constexpr Duration kPromiseRemembered = 2s;
 constexpr Duration kRestAfterExcess = 10s;
 // Longer than any player takes between reloads.
 constexpr Duration kMoveRemembered = 60s;
+constexpr Duration kAnswerCountsFor = 10s;
 
 std::uint32_t narrow(double count) {
   return static_cast<std::uint32_t>(std::clamp(std::ceil(count), 0.0, 1e8));
@@ -46,11 +47,15 @@ void Balancer::follow(const overload::PlacesTable& places, Reachability& reachab
   }
   // An edge that sends nobody away has no need to call the others.
   const bool sends_viewers = is_router_ || is_moving() || now < turned_away_at_ + kMoveRemembered;
-  if (!sends_viewers) return dispatcher_.update(places.live(), random, now);
   {
     const std::lock_guard lock(mutex_);
-    for (const std::string& url : std::exchange(sent_to_, {})) reachability.note_sent_to(url);
+    for (const std::string& url : std::exchange(hosts_wanted_, {})) reachability.note_host(url);
+    answering_hosts_ = reachability.answering_hosts();
+    if (sends_viewers) {
+      for (const std::string& url : std::exchange(sent_to_, {})) reachability.note_sent_to(url);
+    }
   }
+  if (!sends_viewers) return dispatcher_.update(places.live(), random, now);
   dispatcher_.update(reachability.filter(places.live()), random, now);
 }
 
@@ -65,22 +70,23 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
   const double kept = 1 - std::min(promises_, broken_promises_) / (promises_ + overload::kFewestVotes);
   if (room.excess > 0 || room.to_shed > 0) had_excess_at_ = now;
   if (turned_away_.exchange(0) > 0) turned_away_at_ = now;
-  places.report(
-      {.id = id_,
-       .free = narrow(kept * static_cast<double>(room.free)),
-       .spare = now < had_excess_at_ + kRestAfterExcess ? 0 : narrow(static_cast<double>(room.spare)),
-       .redirecting = now < std::max(turned_away_at_, had_excess_at_) + kRecently,
-       .condition = condition_of(room),
-       .arriving = narrow(std::round(room.share_that_plays * arriving_)),
-       .vacant = narrow(static_cast<double>(room.vacant)),
-       .census = room.census,
-       .held = room.held.empty() ? std::nullopt : std::optional(room.held),
-       .is_leaving = room.is_leaving ? std::optional(true) : std::nullopt},
-      now);
+  const std::size_t spare = now < had_excess_at_ + kRestAfterExcess ? 0 : room.spare;
+  places.report({.id = id_,
+                 .free = narrow(kept * static_cast<double>(room.free)),
+                 .spare = narrow(static_cast<double>(spare)),
+                 .redirecting = now < std::max(turned_away_at_, had_excess_at_) + kRecently,
+                 .condition = condition_of(room),
+                 .arriving = narrow(std::round(room.share_that_plays * arriving_)),
+                 .vacant = narrow(static_cast<double>(room.vacant)),
+                 .census = room.census,
+                 .held = room.held.empty() ? std::nullopt : std::optional(room.held),
+                 .is_leaving = room.is_leaving ? std::optional(true) : std::nullopt},
+                now);
 
   const std::lock_guard lock(mutex_);
   excess_ = room.excess;
   to_shed_ = room.to_shed;
+  to_take_back_ = spare;
   is_over_max_viewers_ = room.is_over_max_viewers;
   if (now - swept_at_ >= kMoveRemembered / 4) {
     swept_at_ = now;
@@ -113,11 +119,19 @@ std::optional<overload::Destination> Balancer::moved_to(const overload::Guest& s
   const auto known = moves_.find(session.lot);
   if (known == moves_.end()) return std::nullopt;
   const Move& move = known->second;
-  auto destination = move.site.empty() ? dispatcher_.find(move.to, session.constraints)
-                                       : dispatcher_.find_guest(move.site, move.to, session);
+  // Its host can neither lower it nor send it back.
+  if (!move.site.empty() && to_take_back_ > 0 && !dispatcher_.has_spare_place(move.site)) {
+    --to_take_back_;
+    moves_.erase(known);
+    return std::nullopt;
+  }
+  auto destination = move.site.empty()
+                         ? dispatcher_.find(move.to, session.constraints)
+                         : if_it_answers(dispatcher_.find_guest(move.site, move.to, session), now);
   // If the edge that it was moved to has died, it is placed again: this one is still over its limit.
   if (!destination) destination = dispatcher_.place_viewer(session.constraints, now);
-  if (!destination && !move.site.empty()) destination = dispatcher_.place_guest(session, home, now);
+  if (!destination && !move.site.empty())
+    destination = if_it_answers(dispatcher_.place_guest(session, home, now), now);
   if (destination) {
     remember(session.lot, *destination, now);
   } else {
@@ -132,11 +146,20 @@ std::optional<overload::Destination> Balancer::move(const overload::Guest& sessi
   auto destination =
       excess_ > 0 ? dispatcher_.place_viewer(session.constraints, now, is_over_max_viewers_) : std::nullopt;
   if (!destination && to_shed_ > 0 && round_trip <= overload::kLongestTripToShed)
-    destination = dispatcher_.place_guest(session, home, now);
+    destination = if_it_answers(dispatcher_.place_guest(session, home, now), now);
   if (!destination) return std::nullopt;
   for (std::size_t* left : {&excess_, &to_shed_}) *left -= *left > 0 ? 1 : 0;
   remember(session.lot, *destination, now);
   return destination;
+}
+
+// It is asked from now on, so the viewers who come next can go there.
+std::optional<overload::Destination> Balancer::if_it_answers(std::optional<overload::Destination> host,
+                                                             Instant now) {
+  if (!host || !answering_hosts_) return host;
+  const auto answer = answering_hosts_->find(*hosts_wanted_.insert(url_of(*host)).first);
+  if (answer == answering_hosts_->end() || now >= answer->second + kAnswerCountsFor) return std::nullopt;
+  return host;
 }
 
 void Balancer::remember(SessionId session, const overload::Destination& to, Instant now) {

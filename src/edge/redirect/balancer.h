@@ -83,7 +83,8 @@ class Balancer {
     Instant asked_at;
   };
 
-  // Call it with the lock.
+  // Call these with the lock.
+  std::optional<overload::Destination> if_it_answers(std::optional<overload::Destination> host, Instant now);
   void remember(SessionId session, const overload::Destination& to, Instant now);
 
   overload::Dispatcher dispatcher_;
@@ -109,9 +110,13 @@ class Balancer {
   std::string site_;
   std::size_t excess_ = 0;
   std::size_t to_shed_ = 0;
+  std::size_t to_take_back_ = 0;
   bool is_over_max_viewers_ = false;
   boost::unordered_flat_map<SessionId, Move> moves_;
-  std::set<std::string> sent_to_;  // URLs, since follow() last passed them on.
+  std::set<std::string> sent_to_;       // URLs, since follow() last passed them on.
+  std::set<std::string> hosts_wanted_;  // Likewise.
+  // When each last answered. None until follow() has had the means to ask.
+  std::optional<std::map<std::string, Instant>> answering_hosts_;
   Instant swept_at_;
   std::vector<overload::Destination> backup_sites_;
   CdnHealth cdn_health_;

@@ -6,6 +6,8 @@
 // Each question costs both ends a handshake. Routers are few, and ask about every such edge. An edge asks
 // only where it has sent somebody, or the fleet would make a handshake for each pair of edges when a region
 // returns. See journal/bugs/edges-call-every-returning-edge.md.
+//
+// A viewer who is playing has more to lose, so a name in another site must have answered before it gets one.
 #pragma once
 
 #include <map>
@@ -28,6 +30,10 @@ class Reachability {
 
   // Call it before filter(), with the URL that a viewer has been sent to.
   void note_sent_to(const std::string& url) { names_[url].is_in_use = true; }
+  // The same, with the URL of another site's host, to which a playing viewer is to go or has gone.
+  void note_host(const std::string& url) { names_[url].hosted_at = loop_.now(); }
+  // Those of them that answered their last question, and when.
+  std::map<std::string, Instant> answering_hosts() const;
 
   // `places` without the room of the unreachable edges, unless no other has any: the fault may be this
   // node's. Also asks those that are due.
@@ -41,12 +47,16 @@ class Reachability {
   struct Name {
     Instant due;
     Instant needed_at;
+    Instant hosted_at = Instant::min();
+    Instant answered_at = Instant::min();
     bool has_failed = false;
     bool is_in_use = false;  // Somebody was sent there since the last question.
     Handle call;
   };
 
   bool has_failed(const std::string& site, const overload::EdgePlaces& edge);
+  bool is_host(const Name& name) const;
+  void withhold_failed_hosts(overload::Places& places) const;
   void ask_those_due();
 
   Scheduler& loop_;
@@ -54,7 +64,7 @@ class Reachability {
   const overload::Dispatcher& dispatcher_;
   Asks asks_;
   std::vector<std::string> keys_;
-  std::map<std::string, Name> names_;  // By URL. Only of edges that no viewer calls.
+  std::map<std::string, Name> names_;  // By URL. Only of hosts, and of edges that no viewer calls.
   std::vector<std::string> unreachable_;
   bool reaches_no_room_ = false;
   Instant filtered_at_;

@@ -52,10 +52,11 @@ class ManyEmptyEdges : public testing::Test {
         const overload::EdgePlaces edge{overload::edge_id(name), 100, 100, false,
                                         overload::Condition::kUnvisited};
         table.places.push_back({name, {edge}, 100});
+        table.places.back().spare = hosts_.contains(name) ? 100 : 0;
       }
       places_.hear(Bytes(codec::encode(table)), host_.now());
       balancer_.follow(places_, reachability_, host_.random(), host_.now());
-      balancer_.report({}, places_, host_.now());
+      balancer_.report(room_, places_, host_.now());
     }
   }
 
@@ -67,12 +68,32 @@ class ManyEmptyEdges : public testing::Test {
     return to ? std::string(to->site_name) : "";
   }
 
+  // Gives the site that the playing viewer is sent to.
+  std::string reload(SessionId session) {
+    auto to = balancer_.moved_to({.lot = session}, "home", host_.now());
+    if (!to) to = balancer_.move({.lot = session}, "home", 0s, host_.now());
+    return to ? std::string(to->site_name) : "";
+  }
+
+  // Gives where the last second's viewers went.
+  std::set<std::string> shed_for(Duration span) {
+    room_.to_shed = 100;
+    std::set<std::string> sites;
+    for (Duration left = span; left > 0s; left -= 100ms) {
+      run_for(100ms);
+      if (const std::string site = reload(world_.random()); left <= 1s) sites.insert(site);
+    }
+    return sites;
+  }
+
   int questions() const {
     return std::accumulate(others_.begin(), others_.end(), 0,
                            [](int sum, const auto& other) { return sum + other.second.questions; });
   }
 
   std::map<std::string, Other> others_;
+  std::set<std::string> hosts_;  // The sites with spare places.
+  Room room_;
   sim::World world_;
   sim::Host& host_ = world_.add_host("self");
   Balancer balancer_;
@@ -97,6 +118,29 @@ TEST_F(ManyEmptyEdges, ANameThatFailsGetsNobodyUntilItAnswersAgain) {
   world_.heal();
   run_for(5s);
   EXPECT_TRUE(reachability_.unreachable().empty());
+}
+
+TEST_F(ManyEmptyEdges, APlayingViewerIsMovedOnlyToANameThatHasAnswered) {
+  hosts_ = {"e1"};
+  world_.cut_both_ways(host_, *others_.at("e1").host);
+  for (int second = 0; second < 5; ++second) EXPECT_EQ(shed_for(1s), std::set<std::string>{""});
+  hosts_.insert("e2");
+  EXPECT_EQ(shed_for(2s), std::set<std::string>{"e2"});
+  EXPECT_EQ(questions(), others_.at("e2").questions);
+}
+
+TEST_F(ManyEmptyEdges, AMovedViewerIsServedAgainWhenItsHostsNameFails) {
+  hosts_ = {"e1"};
+  shed_for(1s);
+  ASSERT_EQ(reload(1), "e1");
+  room_ = {};
+  for (int reloads = 0; reloads < 30; ++reloads) {
+    run_for(2s);
+    ASSERT_EQ(reload(1), "e1");
+  }
+  world_.cut_both_ways(host_, *others_.at("e1").host);
+  run_for(5s);
+  EXPECT_EQ(reload(1), "");
 }
 
 }  // namespace

@@ -279,7 +279,9 @@ std::optional<http::Response> Redirector::move(const http::Request& request, con
   moving.constraints = constraints_of_move(approach, hops);
   auto destination = balancer_.moved_to(moving, viewer.home, now);
   if (!destination && sessions.counts(session)) {
-    destination = balancer_.move(moving, viewer.home, viewer.round_trip, now);
+    // An MPD that names its main site leads back there from any other, so all of those are too far.
+    const Duration round_trip = request.query("main") ? Duration::max() : viewer.round_trip;
+    destination = balancer_.move(moving, viewer.home, round_trip, now);
     if (!destination) return std::nullopt;
     sessions.release(session, now);
     moved_.Increment();

@@ -3,6 +3,7 @@
 
 #include "edge/redirect/redirector.h"
 #include "sim/world/world.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -33,9 +34,11 @@ class Shedding : public testing::Test {
                       .directory = std::make_shared<const overload::Directory>(directory_)});
     balancer_.reconfigure(*configuration);
     redirector_.emplace(host_, balancer_, metrics_, configuration);
-    balancer_.report(room, table_, host_.now());
+    report(room);
     tell(spare);
   }
+
+  void report(const Room& room) { balancer_.report(room, table_, host_.now()); }
 
   void tell(const Counts& spare, std::uint32_t senders = 1) {
     overload::Places places;
@@ -57,7 +60,8 @@ class Shedding : public testing::Test {
     if (!reply) return "stays";
     EXPECT_EQ(reply->status, 307);
     const std::string_view url = reply->header("Location");
-    EXPECT_THAT(url, testing::HasSubstr("/live/match/s/token/1/0.m3u8?via="));
+    EXPECT_THAT(url, testing::HasSubstr(std::string(request_.path()) + "?"));
+    EXPECT_THAT(url, testing::ContainsRegex("[?&]via="));
     return std::string(url.substr(8, url.find('/', 8) - 8));
   }
 
@@ -163,6 +167,26 @@ TEST_F(Shedding, KeepsAViewerWhosePathIsLong) {
   start({{"a0", 0}, {"b0", 90}});
   viewer_.round_trip = 300ms;
   EXPECT_EQ(reload(1), "stays");
+}
+
+TEST_F(Shedding, KeepsInItsSiteAViewerWhoseMpdNamesThatSite) {
+  start({{"a0", 0}, {"a1", 10}, {"b0", 90}});
+  request_.target = "/live/match/s/token/manifest.mpd?main=a";
+  EXPECT_THAT(reloads(20), ElementsAre(Pair("a1", 10), Pair("stays", 10)));
+}
+
+TEST_F(Shedding, TakesViewersBackFromASiteWithoutRoomAsFarAsItHasAny) {
+  start({{"a0", 0}, {"b0", 90}});
+  ASSERT_EQ(reload(1), "b0");
+  ASSERT_EQ(reload(2), "b0");
+  world_.run_for(10s);
+  report({.spare = 1});
+  tell({{"a0", 1}, {"b0", 90}});
+  EXPECT_EQ(reload(1), "b0");
+  tell({{"a0", 1}, {"b0", 0}});
+  EXPECT_EQ(reload(1), "stays");
+  const bool is_left_there = reload(2) == "b0";
+  EXPECT_KNOWN_ISSUE("guests-not-lowered", is_left_there, /*wanted=*/false, /*today=*/true);
 }
 
 }  // namespace
