@@ -7,6 +7,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [An ad that was played again was cut off](ad-played-again.md)
 - [The loopback admin port answered any `Host`](admin-port-answers-any-host.md)
 - [Alerts missed routers' refusals, and a stall beside a cut-off origin](alerts-that-stayed-silent.md)
+- [A shield crashed when bytes that it had evicted were announced again](announced-fetch-without-a-source.md)
 - [`apply` could cut the fleet off, bring retired keys back, or leave a folder half written](applying-under-faults.md)
 - [Under HS256, a new `entry_audience` ended no session](audience-ends-no-session.md)
 - [Clips lack sound after a discontinuity that the audio has first](audio-discontinuity-first.md)

@@ -76,7 +76,9 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (request.path() == cache::kRefreshPath) return answer_refresh(request, responder);
   if (request.path() == cache::kSnapshotPath) {
-    if (refresher_.state().position() == 0) return responder.send(cache::cut_off_response());
+    // Its timeline may be empty only because it has just started.
+    if (refresher_.state().position() == 0 && !refresher_.age())
+      return responder.send(cache::cut_off_response());
     return refresher_.feed().send_snapshot(scheduler_, std::move(responder),
                                            request.target == cache::kSnapshotIfSmall);
   }

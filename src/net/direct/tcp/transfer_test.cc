@@ -147,7 +147,7 @@ TEST(TcpTransfer, MostAcknowledgementsAreRedundant) {
         read[thins] += transfer.acknowledgements;
         EXPECT_EQ(transfer.connection.counters(transfer.now).timeouts, 0);
       }
-      EXPECT_LT(took[true], took[false] * 1.05);
+      EXPECT_LT(took[true], took[false] * 1.035);
     }
   }
   EXPECT_LT(read[true], read[false] / 2);
