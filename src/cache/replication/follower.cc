@@ -49,7 +49,9 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
                }),
       snapshots_(
           scheduler, transport, [this] { return answered_since(shields_, scheduler_.now() - kUsefulFor); },
-          [this] { return replica_.state().position() == 0 || replica_.is_catching_up(); }),
+          [this] {
+            return (is_starting() && replica_.state().position() == 0) || replica_.is_catching_up();
+          }),
       failures_(metrics.counter(kRefreshFailures)),
       relay_gauge_(metrics.gauge(kRelay)) {
   reconfigure(fleet);
