@@ -307,3 +307,99 @@ The questions, written first:
 2. Does the night get a verdict when the routers have twice the cores, and no machine is left out?
 
 A pilot with four machines of edges comes first, on the code before those changes. It proves the plumbing, and gives figures to compare with a second pilot on the new code.
+
+### The pilots
+
+Each had 38 edges and 76,000 viewers. In the first, on fa53d1d2, I had made the audience and the edges follow the machines' OpenSSL configuration on version 3.6, so viewers got P-384. A handshake then cost 3 ms, and 7,212 viewers stalled.
+The count is like the earlier ones: nodes have the machines' OpenSSL 3.0, with P-384 between them, and the audience has 3.6 and X25519. A segment reached half of that pilot's edges after 573 to 590 ms.
+
+The second pilot, on 86b256ca, showed no stall in its progress lines. I gave its machines back before I had seen that a script had failed to pack their records, so it has no other figures.
+
+### The count
+
+On af6142c7, with 263 machines and 2,004 cores, for eleven minutes. None was left out: 222 had nine edges each, the shields had 24 machines, and twelve routers had eight cores each. The report's addresses are replaced by ones for documentation.
+
+**The night has its first verdict at this count over TLS, and it failed:** 107 stalls, and one probe of 4,163 ms. [The manual](../docs/sizing.md#the-full-count) has the judge's figures.
+
+| | Fifth count | Sixth count |
+|---|---|---|
+| Time stolen from the edges' machines at the peak | 13% | 3% |
+| The audience's lateness at p99 | 28 ms | 12 ms |
+| Newcomers refused | 104 | 0 |
+| Stalls as the region died; all others | 11,688; 11,200 | 107; 0 |
+| Start-up at p99 | 4,100 ms | 836 ms |
+| Segment wait at p99.9 | 672 ms | 121 ms |
+
+**The hosts were much quieter, and the routers had more cores, so the fall in stalls cannot be laid to the product alone.** On one machine, in alternated runs, the guests who stall [fell to between a half and a seventh](#on-one-quiet-machine).
+
+| Phase, in ms | The limit | Half | 90% | Last | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| A segment, until each edge has served it: 590,000 viewers | 105 | 426 | 573 | 703 | **Waiting.** 12% computing, 9% in the kernel, none on disk, 3% stolen, 75% idle | Not traced |
+| The same with 3.9 million | 105 | 442 | 516 | 767 | **Waiting.** 20% computing, 16% in the kernel, 3% stolen, 60% idle | Not traced |
+| 1.33 million viewers of a lost region play again | 1,500 to 2,100 | 1,147 | 2,228 | 4,532 | Mostly **waiting** for round trips and their next segment: 23% computing, 16% in the kernel, 2% stolen, 60% idle | Slower machines. The two with stalls were 3 and 20% idle, with fewer viewers than the rest and under 5% stolen |
+| The region's edges return, until ready | 280 | 794 | 1,653 | 3,910 | **Waiting** for shields, whose threads waited 1.4 s a second for a core. One of their machines was 1% idle, and the edges' were 65% | The same |
+
+| A single request, in ms | The limit | Typical; slowest 1%, with 590,000 viewers | With 3.9 million |
+|---|---|---|---|
+| Start-up | 75 | 258; 333 | 262; 1,343 |
+| A playlist | 70 | 106; 139 | 109; 147 |
+| A segment | Under 1 | 6; 46 | 3; 30 |
+
+The shares of time are of all the edges' machines. Half of the lost region's viewers were back sooner than the limit that we had counted, which came from 93 viewers on one machine, so that limit is too high.
+Earlier counts overstated an edge's start by up to a second, as the sampler noticed a process only at the next whole second. So the fall from 1,589 ms is partly or wholly that.
+
+**What it says.**
+
+- **A segment's way fell from 655 ms to 442, but one machine needs 253.** From the commit to an edge took 80 ms, where it had taken 290. An upload still took 145 to 165 ms on average, as before.
+  The leader's thread was 60 to 73% busy with 667 sites, and [pipelining](pipelined-commits.md) stops at 60%. That it was mostly off is inferred from those two figures. An origin took 0.83 cores, where it had taken 0.71.
+- **The late probe** was at an edge that had started 1.6 s before it logged late fills. The shields were making its region's handshakes with P-384, and their fills took 310 ms on average. Edges logged late fills 294 times, and the bitrate stayed at about 93% for the last 25 s.
+- **The guard on places in use** was missed with no refusal at all. The crowd at the last site was sent on to other sites, and the judge then takes the share in use. I left the judge alone.
+- Two origin fetches with no fault came again, and were again not traced.
+
+**What stands in the way,** in order: the handshakes of a region's return at the shields; those of its loss on the slowest machines, which pay for both ends; and the leader's one thread, which keeps the quicker commits from a large fleet.
+
+## On one quiet machine
+
+fa53d1d2 and 86b256ca in turn, three runs each, on a Zen 3 virtual machine of 32 cores. Several measurements ran side by side, each on five to ten cores of its own.
+
+| | Aim | Before | After |
+|---|---|---|---|
+| Regions 70 ms apart, 51 channels, median ms: a segment is acknowledged | | 165; 170; 183 | 120; 116; 123 |
+| Its playlist is | | 319; 324; 334 | 209; 207; 208 |
+| The same under `tidewave push` | | 336; 336; 325 | 126; 126; 125 |
+| A blocking reload has fetched it | 210 | 517; 519; 535 | 187; 187; 192 |
+| A polling player has | 300, then 210 | 597; 581; 611 | 253; 242; 261 |
+| That at p99 | 800 | 753; 722; 766 | 345; 350; 370 |
+| The same with 256 tiny channels, median | | 655; 688; 681 | 458; 450; 442 |
+| The kick-off, publish to fetched, median | | 68; 70; 70 | 41; 43; 41 |
+| That at p99 | 150 | 393; 426; 401 | 401; 401; 100 |
+| An arriving TLS viewer, µs of an edge | 400 | 672; 746; 848 | 720; 661; 704 |
+| Joins for each core second, where nginx had 1,527 to 1,755 | | 1,403; 1,327; 1,315 | 1,318; 1,336; 1,397 |
+| The audience's cores in that failover | | 1.43; 1.49; 1.60 | 1.27; 1.33; 1.35 |
+| Guests who stall, of 9,000 | 0 | 4,161; 3,724; 3,586 | 1,772; 496; 486 |
+| Viewers who stall on a slow machine, of about 13,000 | 0 | 6,127; 10,263; 11,818 | 0; 0; 0 |
+| Unpublished segments in 6 s: 256 full channels on ten cores | 0 | 3,932; 3,457; 3,814 | 2,005; 2,516; 2,505 |
+| 256 with low latency, on six | 0 | 4,071; 4,183; 4,046 | 227; 256; 588 |
+| 512 tiny ones, on six | 0 | Nothing was published | 1,318; 1,600; 900 |
+
+**What it cost.**
+
+| | Before | After |
+|---|---|---|
+| An idle edge, in cores, beside 51 channels and distant origins | 0.028 | 0.036 to 0.043 |
+| Entries a second there, and the leader's loop | 13; 14% | 61 to 64; 21% |
+| `shield-links --small`, publish to fetched at p99, with no stall | 1,180; 885; 1,194 | 2,097; 1,245; 1,114 |
+| Failed uploads with 256 full channels on ten cores, as the newest are now refused | 12,248; 11,762; 11,692 | 59,883; 47,423; 34,865 |
+
+Every cache applies every entry, which is the likely cause of the first row. The third may be a real loss on full links, and three runs do not settle it.
+The benchmark of joins also settled at a lower rate in five of six runs, with the core 30 to 39% busy and not 57 to 65%. It lowers its rate until nobody is refused, so an edge may now refuse a stream of brief visitors sooner. That was not traced.
+
+**What stands in the way.**
+
+| Aim | The measurement |
+|---|---|
+| 210 ms for a polling player | A blocking reload has the segment at 187 ms. A poll adds half of a [proof](proof-for-every-answer.md) and a pause, about 60 ms |
+| 150 ms at the kick-off's p99 | It is the one round in forty at which the leading origin is killed, which takes about 400 ms or, by luck, nothing |
+| 400 µs for an arrival | [What is left](tls-handshakes.md) is libssl and the kernel. The 11 to 15% that were gained on Zen 4 do not show here |
+| More channels | [Deciding and decoding facts](origin-loop.md) is a third of the leader's one thread, and allocation a sixth |
+| 1.5 times nginx by default | [69% of a tick](edge-core.md) is the kernel's |

@@ -98,7 +98,7 @@ class Workers::Pool {
 
   Scheduler& loop_;
   std::mutex mutex_;
-  Semaphore jobs_;  // Counts those in `queues_`.
+  Semaphore jobs_;                                                        // Counts those in `queues_`.
   std::map<const void*, std::deque<std::shared_ptr<WorkerJob>>> queues_;  // None is empty.
   const void* last_served_ = nullptr;
   bool is_stopping_ = false;
