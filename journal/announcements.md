@@ -87,3 +87,5 @@ With four runs at once on those cores, seven of eight stalled with announcements
 - **The site's word needs 110 ms** (counted): 70 for the keeper's region and back, and 35 to the leader. A playlist that is proposed sooner than that is released by a later entry.
 - **The kick-off's p99** is the one round in forty at which the leader is killed. That round's upload took 455 ms to be acknowledged, and the segment was at the last edge after 430. The other slow rounds came with pauses of the audience itself.
 
+
+[The checks of this change together with pipelining](pipelined-commits.md#together-with-announcements) came last.

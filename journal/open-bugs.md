@@ -68,7 +68,12 @@ Each name links to its test. Rates are from simulation unless a row says otherwi
 ## Seen, but without a test of their own
 
 - With four million viewers, machines that lost their time to their hosts stalled their viewers, edges refused a few newcomers while the fleet had room, and a segment cost two origin fetches with no fault. [Figures](where-the-time-goes.md#the-fifth-count).
-- In that run a router took a third more processor time than in the one before, for a reason that is not known.
+- In that run a router took a third more processor time than in the one before, for a reason that is not known. In [the next](where-the-time-goes.md#the-sixth-count) it did not, and the judge missed the guard on places in use though nobody was refused.
+- `ASlowMachineOfShields` with delays passes its ten seeds, but failed seeds 17, 23 and 43 on one build. That was not traced.
+- `full-house --small` turned paying viewers away in 2 of 8 runs on overloaded cores, both before and after edges learnt to move viewers to other sites.
+- Since the changes for speed, `shield-links --small` may take longer to publish, and an edge may refuse a stream of brief visitors sooner. [Figures](where-the-time-goes.md#on-one-quiet-machine).
+- By reading: an edge that is too starved to check another site's name in 1.5 s takes that name for dead, and keeps its viewers. A playlist that comes over 20 s after its announced segment may cost a second origin fetch. With two rival pipelines and a cold start of everything, an origin may stop doubting its history too soon.
+- An independent tester (a model) saw these with two sources: a restarted run's first playlist got no reply within 1.1 s, a locked low-latency takeover repeated a whole segment of sound, and a delayed `EXT-X-CUE-IN` came after the next break's start.
 - With half of the shields slow, sites were lowered and [the whole fleet refused newcomers](where-the-time-goes.md#the-fourth-count-which-was-broken-off), though its edges were idle.
 - One of 2,000 edges crashed once, on starved cores, while a lost region came back. [A fault that fits](bugs/edge-crash.md) has been removed, but the crash left no trace to show that it was the cause.
 - Seed 119 of `halve-uneven-site` has one stall on an edge of 12 viewers. [The cause](link-estimate.md#seed-119-of-halve-uneven-site).

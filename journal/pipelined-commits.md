@@ -97,3 +97,9 @@ At first the playlist was released by a timer of no length. That ran after the s
 - A busy loop gets none of this. An entry costs the origins about 1 ms each whatever it holds, and waiting for a core counts as load.
 - While an origin is set aside, commits take as long as before.
 - Followers are now ahead of the leader, and their messages repeat up to 16 KiB of entries that it already has. That was not measured by itself.
+
+## Together with announcements
+
+This change and [that one](announcements.md) were written apart and then merged, as 86b256ca. That build passed 20,000 fresh seeds of the fault simulator, from 91000000 on, in all six of its modes, and the planted bugs were caught.
+An independent tester (a model) then lost none of 9,965 acknowledged segments through 101 faults of origins that were 70 ms apart, and found [one crash](bugs/announced-fetch-without-a-source.md).
+[Their joint gain and cost](where-the-time-goes.md#on-one-quiet-machine) were measured on a quiet machine.
