@@ -382,6 +382,18 @@ fa53d1d2 and 86b256ca in turn, three runs each, on a Zen 3 virtual machine of 32
 | 256 with low latency, on six | 0 | 4,071; 4,183; 4,046 | 227; 256; 588 |
 | 512 tiny ones, on six | 0 | Nothing was published | 1,318; 1,600; 900 |
 
+These had the machine to themselves, with c13e4297 in place of 86b256ca:
+
+| | Aim | Before | After |
+|---|---|---|---|
+| 256 full channels, `bench-fleet --sites 1 --seconds 6 --distance 0 --bytes 100`: unpublished segments | 0 | 2,235; 1,176; 594 | 0; 0; 0 |
+| Upload to published at p99, ms | | 9,175; 8,257; 5,505 | 114; 104; 106 |
+| The leader's loop, % | 60 | 75; 80; 76 | 92; 91; 90 |
+| Start-over from disk, Gbit/s a core, as the median of three passes | 8 | 4.7; 5.0; 4.8 | 7.9; 7.9; 7.0 |
+| nginx beside it | | 19.6; 19.6; 18.0 | 18.0; 18.0; 18.8 |
+
+So 256 channels now hold where they did not, but with almost nothing to spare. The runs after the change took 25 s longer in all, and I did not find out in which part.
+
 **What it cost.**
 
 | | Before | After |
